@@ -10,7 +10,8 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// A checkedNote says which pages an audit has found sound. Their root fixes every byte of them, so it holds for any copy with that root.
+// A checkedNote records which pages an earlier audit has found sound. Their root fixes every byte of them, so it holds
+// for any copy with that root.
 type checkedNote struct {
 	Program  string // Another release may check more.
 	Registry record.Digest

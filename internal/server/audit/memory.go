@@ -18,7 +18,7 @@ import (
 // A Memory has the checkpoint that was last audited of each shard. The nil Memory has none.
 type Memory map[int]*cert.CertifiedCheckpoint
 
-// A Sequel says how a checkpoint stands to the one that was audited before.
+// A Sequel says how a checkpoint relates to the one that was audited before.
 type Sequel struct {
 	After uint64 `json:"after"` // the number of that one
 	// Older is set if it is the earlier of the two. Nothing contradicts the other, which is still the one to remember.
@@ -106,8 +106,9 @@ func keptBetween(v *cert.Verifier, from, to *cert.Checkpoint) uint64 {
 	return kept
 }
 
-// isBehind reports whether a checkpoint lacks pages of the one that was audited before, if any, and nothing ties it
-// to that one. The next checkpoint does: liars may have served it alone, in an outage.
+// isBehind reports whether a checkpoint is older than the one that was audited before, if any, and cannot be checked
+// against it. The checkpoint just before can, and liars may be the only ones to have served the newer one, in an
+// outage.
 func isBehind(shown, audited *cert.CertifiedCheckpoint) bool {
 	return audited != nil && shown.Number+1 < audited.Number && shown.Pages < audited.Pages
 }

@@ -10,14 +10,16 @@ import (
 )
 
 const (
-	// borrowPatience is how long a peer may take over one excerpt of its file, and at first over all of them. A page in another's place may
-	// be found only by comparing two whole files, so that time doubles with each round. Liars then waste only a few times what an honest peer needs.
+	// borrowPatience is how long a peer may take over one excerpt of its file of pages, and at first over all of them.
+	// A misplaced page may be found only by comparing two whole files, so the time for all of them doubles with each
+	// round. Liars then waste only a few times what an honest peer needs.
 	borrowPatience, longestBorrowing = 8 * time.Second, 24 * time.Hour
 	// refusedPause is the least wait after a peer has refused an excerpt for the moment.
 	refusedPause = 100 * time.Millisecond
 )
 
-// borrow tries the file of one peer after another, for as long as the ledger is adrift.
+// borrow compares the ledger's file of pages with that of one peer after another, for as long as the ledger is Adrift
+// and cannot tell its damaged pages.
 func (f *Fetcher) borrow(ctx context.Context, patience time.Duration) error {
 	for _, p := range f.peers {
 		if ctx.Err() != nil || !f.ledger.Adrift() {

@@ -28,8 +28,8 @@ type download struct {
 	parts  []*part // in order, from the first page that the ledger lacks
 	next   uint64  // the page after the last part
 
-	stirred time.Time     // when pages last came, or an appeal was made
-	lull    time.Duration // how long after that the next appeal is
+	stirred time.Time     // when pages last came, or several peers were last asked at once
+	lull    time.Duration // how long after that several are asked again: see appeal
 }
 
 // A part is some consecutive pages, to be fetched in one reply.
@@ -124,8 +124,9 @@ func (d *download) worthWaiting(now time.Time, free *peer) bool {
 	})
 }
 
-// straggler returns a part that a free peer could have sent several times since it was asked for, or nil. It returns each only once.
-// The patience goes by the median peer, which is far too long to wait for the last part when one peer is near.
+// straggler returns a part that is so late that a free peer could have sent it several times, or nil. It returns each
+// part only once. The usual patience goes by the median peer, which is far too long to wait for the last part when one
+// peer is near.
 func (d *download) straggler(now time.Time, free *peer) *part {
 	if d.next < d.target.Pages || len(free.pending) > 0 {
 		return nil
@@ -142,8 +143,9 @@ func (d *download) straggler(now time.Time, free *peer) *part {
 // partPages returns how many pages are expected to fit in one reply.
 func (d *download) partPages() uint64 { return uint64(min(ledger.MaxRange/d.pageSize, wire.MaxPages)) }
 
-// appeal asks so many idle peers for the first part that one of them is honest, if no page has come for a while. Liars could otherwise take
-// turns to keep it, each for as long as the patience lasts. The lull doubles, since the cause may be a narrow link.
+// appeal asks five idle peers for the first part at once, if no page has come for a while. One of those is honest.
+// Liars could otherwise take turns to hold that part back, each for as long as the patience lasts. The pause between
+// appeals doubles, since the cause may be a narrow link.
 func (d *download) appeal(now time.Time) {
 	if now.Sub(d.stirred) < d.lull || len(d.parts) == 0 || d.parts[0].pages != nil {
 		return

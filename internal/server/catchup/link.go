@@ -69,7 +69,7 @@ func (f *Fetcher) serve(ctx context.Context, l *link) error {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	l.start(conn)
-	// What was not asked for may be large, and a liar could send it without end.
+	// Limit the messages that were not asked for. They may be large, and a liar could send them without end.
 	unasked := admit.NewBudgetWithBurst(1, 32)
 	for {
 		m, err := conn.Recv()

@@ -35,12 +35,12 @@ type peer struct {
 	link     *link         // nil when there is none
 	pending  []*request    // oldest first
 	window   int           // how many requests may be pending
-	took     time.Duration // over its last request
+	took     time.Duration // how long its last request took
 	replied  time.Time
 	rest     time.Duration
 	resting  time.Time // when its rest ends
 	mostRest time.Duration
-	served   atomic.Bool // since Servers was last called
+	served   atomic.Bool // it has served pages since Servers was last called
 }
 
 // free reports whether p may be sent a request.
@@ -58,7 +58,8 @@ func (p *peer) silence(now time.Time) time.Duration {
 	return now.Sub(p.pending[0].sent)
 }
 
-// timeout doubles each time it passes, so that a narrow link gets a range through in the end.
+// timeout returns how long an unanswered request may keep its connection. That doubles each time it runs out, so that a
+// narrow link gets a range through in the end.
 func (p *peer) timeout(patience time.Duration) time.Duration {
 	return min(max(leastTimeout, 2*p.took, 2*patience), mostTimeout)
 }

@@ -33,7 +33,7 @@ func (f *Fetcher) Repair(ctx context.Context) error {
 	for patience := borrowPatience; ctx.Err() == nil; {
 		gaps, changed := f.ledger.Gaps()
 		var again <-chan time.Time
-		for _, gap := range slices.Concat(runsOf(gaps), gaps) { // One by one comes what a page that nobody has would hold up.
+		for _, gap := range slices.Concat(runsOf(gaps), gaps) { // Runs go first, for speed. Each gap then comes alone, in case one page that nobody has held its run up.
 			switch err := f.fill(ctx, gap); {
 			case ctx.Err() != nil:
 				return nil
@@ -43,7 +43,8 @@ func (f *Fetcher) Repair(ctx context.Context) error {
 				return err
 			}
 		}
-		// A turn that has brought no page may mean that every peer has lost some hashes too. A page in another's place leaves no gap at all.
+		// If no page has come, every peer may have lost some hashes too, and be unable to prove any. A misplaced page
+		// leaves no gap at all. In both cases, compare whole files.
 		if f.ledger.Adrift() && (len(gaps) == 0 || f.ledger.Lacks(0) == gaps[0].First) {
 			if err := f.borrow(ctx, patience); err != nil {
 				return err
@@ -65,7 +66,8 @@ func (f *Fetcher) Repair(ctx context.Context) error {
 	return nil
 }
 
-// runsOf returns one gap for each run of two or more, which then takes a few round trips and not one for each page.
+// runsOf merges each run of two or more adjacent gaps into one, which then takes a few round trips and not one for each
+// page.
 func runsOf(gaps []ledger.Gap) (runs []ledger.Gap) {
 	for first, i := 0, 1; i <= len(gaps); i++ {
 		if i < len(gaps) && gaps[i].First == gaps[i-1].First+1 {

@@ -23,8 +23,8 @@ func Tend(ctx context.Context, l *ledger.Ledger) {
 // scrubEvery is how often a server reads all its pages. One that nobody asks for could otherwise go bad at one server after another.
 const scrubEvery = 24 * time.Hour
 
-// scrub checks the entries and then the pages that the start has skipped, and from then on every page at intervals. Votes need the same
-// disk as the pages, so it rests for three quarters of the time.
+// scrub looks for damage in the ledger. It first checks the entries and pages that the start has skipped, and from then
+// on reads every page at intervals. Votes need the same disk, so it rests for three quarters of the time.
 func scrub(ctx context.Context, l *ledger.Ledger) {
 	for ctx.Err() == nil && l.Confirm() {
 	}

@@ -15,14 +15,18 @@ const WriteBytes = 1024
 // mark every envelope bad.
 const spoiltFine = 200
 
-// A Bill charges a source for what only the replies to one connection's writes reveal. It is safe for concurrent use.
+// A Bill charges a source for costs that show only in the replies to one connection's writes. It is safe for concurrent
+// use.
 //
-// A write that turns out to be invalid is fined. A sealed claim shows that only after every operator has stored and opened it, so
-// without the fine a few forgers could keep the whole registry busy. But a gateway cannot read the claims that it passes on, and if
-// it were fined for them, any one of its callers could have it shut out. It makes a connection for each. So a claim that is its
-// connection's only write is not fined: its sender has paid for a handshake, which is dearer than the claim.
+// A write that turns out to be invalid is fined. A sealed claim shows that only after every operator has stored and
+// opened it, so without the fine a few forgers could keep the whole registry busy.
+//
+// But a gateway cannot read the claims that it passes on, and if it were fined for them, any one of its callers could
+// have it shut out. So it makes a connection for each, and a claim that is its connection's only write is not fined.
+// Its sender has paid for a handshake, which is dearer than the claim.
 type Bill struct {
-	// NoHandshake is set, before the Bill is used, if the writes come by a request that has cost none. No gateway sends those.
+	// NoHandshake is set, before the Bill is used, if the writes come by a request that has cost no handshake. Even a
+	// lone claim is then fined. No gateway sends those.
 	NoHandshake bool
 
 	envelopes, updates atomic.Int64
@@ -34,7 +38,7 @@ func (b *Bill) Add(m *wire.Submit) {
 	b.updates.Add(int64(len(m.Updates)))
 }
 
-// Charge takes a message that is on its way to the connection.
+// Charge charges the source for a reply that is on its way to the connection.
 func (b *Bill) Charge(source *admit.Source, reply wire.Message) {
 	switch m := reply.(type) {
 	case *wire.Refusal:

@@ -25,8 +25,8 @@ const (
 // A Sender is the way back to a client.
 type Sender interface{ Send(wire.Message) }
 
-// Converse hands a connection's messages to handle, no faster than its source's budget allows, until either fails. A
-// connection that is in the lobby is only told when to return.
+// Converse hands a connection's messages to handle, no faster than its source's budget allows, until either fails. If
+// the server had no place for the connection, it only tells the client when to return.
 func Converse(ctx context.Context, gated *admit.Conn, conn transport.Conn, handle func(wire.Message) error) error {
 	if gated.RetryAfter > 0 {
 		conn.Send(&wire.Full{RetryMS: int(gated.RetryAfter.Milliseconds())})
@@ -53,7 +53,8 @@ func Converse(ctx context.Context, gated *admit.Conn, conn transport.Conn, handl
 	return ctx.Err()
 }
 
-// lifeOf returns how long a request may take, or 0 for a message that gives its connection no claim to stay.
+// lifeOf returns how long a request may take, during which its connection is not closed to make room. That is 0 for
+// most messages.
 func lifeOf(m wire.Message) time.Duration {
 	switch m.(type) {
 	case *wire.Submit:

@@ -17,7 +17,7 @@ import (
 // which have budgets of their own.
 
 const (
-	// strayRequests is how many writes and names that is in a second.
+	// strayRequests is how many writes and names a second all strangers together may bring.
 	strayRequests = 200
 	// strayRetry is how long a stranger who is sent away is to stay away.
 	strayRetry = time.Second
@@ -25,10 +25,10 @@ const (
 
 var errSentAway = errors.New("this seat's relays serve its clients")
 
-// Strays is what strangers may have of the things that a seat's relays are there for.
+// Strays is the budget for strangers who come to the operator although its seat has relays.
 type Strays struct{ budget admit.Budget }
 
-// NewStrays returns a budget that is whole.
+// NewStrays returns a full budget.
 func NewStrays() Strays { return Strays{admit.NewBudget(strayRequests)} }
 
 // IsOneTooMany reports whether a stranger's request is beyond that budget, while relayed says that a relay could serve it.
@@ -45,8 +45,9 @@ func (s Strays) IsOneTooMany(m wire.Message, relayed func() bool) bool {
 	return !s.budget.Take(max(cost, 1)) && relayed()
 }
 
-// SendAway ends a stranger's session. Refusing each request would cost as many packets as answering it, and so would a stranger who
-// called again at once. So the source is also fined all its requests of that time, and the gate closes its calls before any handshake.
+// SendAway ends a stranger's connection. Refusing each request would cost as many packets as answering it, and so would
+// a stranger who called again at once. So the source is also fined all its requests for strayRetry, and the gate closes
+// its calls before any handshake.
 func SendAway(to Sender, source *admit.Source) error {
 	const lastWord = 100 * time.Millisecond // Hanging up at once would lose the message.
 	to.Send(&wire.Full{RetryMS: int(strayRetry.Milliseconds())})

@@ -15,10 +15,11 @@ const (
 	maxHistoryLookups = 20_000
 )
 
-// handleLarge serves a request for history or leaves. Its source pays for as many lookups as serve says that the reply is worth.
+// handleLarge serves a request for history or leaves. Its source is charged as many lookups as serve says that the
+// reply is worth.
 //
-// Where the capacity is limited, these have a budget apart from lookups, and their sources take turns. One page can cost as much
-// as 800 lookups, so in a budget that a mob kept nearly empty there would never be room for it.
+// At an operator, these requests have a budget apart from lookups, and their sources take turns. One page can cost as
+// much as 800 lookups, so in a shared budget that a mob kept nearly empty there would never be room for it.
 func (s *Service) handleLarge(conn transport.Conn, source *admit.Source, id uint64, serve func() (_ wire.Message, lookups int)) {
 	paid := source.Lookups.Take(historyCost)
 	if !paid {
@@ -41,7 +42,8 @@ func (s *Service) handleLarge(conn transport.Conn, source *admit.Source, id uint
 	p.add(&p.histories, source, pagesRequest{id: id, conn: conn, read: read})
 }
 
-// HandleHistory is Handle for a page of history that begins with some certified versions which the ledger may lack, newest first.
+// HandleHistory serves a page of history, as Handle would. The page begins with unfiled, which are certified versions
+// that the ledger may still lack, newest first.
 func (s *Service) HandleHistory(conn transport.Conn, source *admit.Source, m *wire.GetHistory, unfiled []*record.Record) {
 	s.handleLarge(conn, source, m.ID, func() (wire.Message, int) { return s.history(m, unfiled) })
 }
@@ -65,7 +67,7 @@ func (s *Service) history(m *wire.GetHistory, unfiled []*record.Record) (_ wire.
 	return &wire.History{ID: m.ID, Records: records}, reads + bytes/lookupBytes
 }
 
-// dates returns the pages of some versions, and how many lookups that is worth.
+// dates returns the numbers of the ledger's pages that hold some versions, and how many lookups that reply is worth.
 func (s *Service) dates(m *wire.GetDates) (_ wire.Message, lookups int) {
 	reads := s.Ledger.HistoryReads(m.Slot, m.Count)
 	pages, err := s.Ledger.PagesOf(m.Slot, m.Count)

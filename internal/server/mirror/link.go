@@ -19,8 +19,8 @@ import (
 const keepAlive = 5 * time.Second
 
 // An operator may lie, so the mirror reads no more than linkMessages a second from it, which is more than an honest one
-// sends. A message that fails to verify has wasted the mirror's time, and counts as forgeryCost, which allows twenty a
-// second. A checkpoint has nine signatures to look at, even if they have all passed before.
+// sends. A message that fails to verify counts as forgeryCost messages, which allows twenty a second. A checkpoint
+// counts as checkpointCost, since it has nine signatures to look at, even if they have all passed before.
 const linkMessages, forgeryCost, checkpointCost = 40_000, 2_000, 50
 
 // Link holds the limits of a mirror's connection to an operator, for its questions.
@@ -31,9 +31,9 @@ type link struct {
 	service *Service
 	seat    int
 	conn    atomic.Pointer[transport.Conn] // a new pointer for each connection
-	rosters atomic.Pointer[follow.Source]  // of that connection
+	rosters atomic.Pointer[follow.Source]  // follows the changes of roster on that connection
 	double  double
-	budget  admit.Budget  // of messages, on both connections
+	budget  admit.Budget  // limits the messages that are read, on both connections
 	newest  atomic.Uint64 // the last question that the operator has made a statement on
 	// hasForged is set once the operator has sent a bad signature. Its statements are then verified alone, or it could spoil every batch.
 	hasForged atomic.Bool
@@ -136,7 +136,7 @@ func (l *link) receive(m wire.Message) (err error) {
 			s.followRoster()
 			s.lookout.hear(l.seat, time.Now())
 		}
-		return err // Changes come in order, so there is no excuse, and each takes a millisecond to read.
+		return err // An honest operator sends changes in order, and each bad list takes a millisecond to read.
 	}
 	if errors.Is(err, cert.ErrUnknownRoster) || errors.Is(err, cert.ErrRetired) { // an honest operator can send either
 		return nil

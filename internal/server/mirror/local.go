@@ -34,7 +34,7 @@ var (
 type LocalConfig struct {
 	// Verifier is told of each change to the roster that the operators show. The caller stores those.
 	Verifier *cert.Verifier
-	FS       func(shard int) disk.FS // all that is kept there can be fetched again
+	FS       func(shard int) disk.FS // gives each shard's directory; all that is kept there can be fetched again
 
 	// The rest may be nil.
 	Dial    transport.DialFunc
@@ -50,7 +50,7 @@ type Local struct {
 	shards []*localShard
 }
 
-// A localShard gathers the lookups of one shard.
+// A localShard gathers the lookups of one shard into rounds.
 type localShard struct {
 	loop pace.Loop
 
@@ -100,7 +100,7 @@ func (l *Local) Run(ctx context.Context) error {
 	return nil
 }
 
-// use returns when the ledgers may be closed.
+// use serves lookups from some open ledgers, and returns when they may be closed.
 func (l *Local) use(ctx context.Context, ledgers []*ledger.Ledger) {
 	serve := func(ctx context.Context) error {
 		if err := l.followShards(ctx); err != nil && ctx.Err() == nil {
@@ -150,7 +150,7 @@ func (l *Local) Lookup(name record.NameHash, known record.Digest, deadline time.
 	sh.loop.Wake()
 }
 
-// take returns the lookups that have been gathered, and says whether more may be.
+// take returns the lookups that have been gathered, and records whether further ones may be.
 func (sh *localShard) take(running bool) []waiter {
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
@@ -178,11 +178,12 @@ func (sh *localShard) run(ctx context.Context, f *follower) {
 	})
 }
 
-// A round is the lookups that share one ask. It takes the place of a reader's connection, of which a question uses only Send.
+// A round is the local lookups that share one ask. To the question it looks like a reader's connection, of which only
+// Send is used.
 type round struct {
 	transport.Conn
 	ask   cert.Ask
-	known []record.Digest // for each name, that which all who wait for it know, or else zero
+	known []record.Digest // for each name, the digest that all who wait for it already have, or else zero
 
 	mu      sync.Mutex
 	waiters []waiter
@@ -269,7 +270,8 @@ func (r *round) expire() {
 	}
 }
 
-// read is Ledger.Prove. If the question is a round's it leaves out the paths, and the records that are known.
+// read returns the ledger's checkpoint, and its record and path for each of some names. For a Local's lookups it leaves
+// out the paths, and the records that their callers already have.
 func (q *question) read(names []record.NameHash, lookups []*lookup) (*cert.CertifiedCheckpoint, []cert.Item, error) {
 	r, local := q.asks[0].conn.(*round)
 	if !local {
@@ -287,8 +289,9 @@ func (q *question) read(names []record.NameHash, lookups []*lookup) (*cert.Certi
 	return checkpoint, items, err
 }
 
-// deliver ends the lookups that a question has settled with one checkpoint. A mirror's own checks only spare its readers a bad answer, so
-// the statements and the checkpoint are judged here by the reader's code. The verifier remembers their signatures, which makes that cheap.
+// deliver ends the local lookups that a question has answered with one checkpoint. A mirror's own checks are not meant
+// to be relied on, so the statements and the checkpoint are verified here by the same code as a client's. The verifier
+// remembers their signatures, which makes that cheap.
 func (r *round) deliver(q *question, part []*lookup) {
 	answer := &cert.Answer{Path: q.tree.Path(0), Statements: q.statements, Checkpoint: part[0].checkpoint}
 	if _, err := q.Verifier.Answer(&r.ask, answer); err != nil {

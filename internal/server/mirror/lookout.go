@@ -44,8 +44,8 @@ type lookout struct {
 	news     chan struct{} // holds a token if there may be a newer checkpoint or roster
 
 	mu       sync.Mutex
-	began    time.Time  // to ask
-	seats    []sighting // since then
+	began    time.Time  // when the server began to ask the operators
+	seats    []sighting // what each has shown since then
 	held     uint64     // the ledger's pages at the last review
 	progress time.Time  // when the last of those came, or an operator showed its first checkpoint
 	current  time.Time  // when the ledger was last known to be up to date; zero if never
@@ -125,8 +125,9 @@ func (o *lookout) seesOutage() bool {
 	return !o.began.IsZero() && time.Since(o.began) >= askFor && len(o.reachable()) < o.verifier.Size().Quorum()
 }
 
-// fallback returns an earlier checkpoint to fetch before goal, or nil. Operators serve no page of a checkpoint that they have not reached,
-// so liars alone may hold the pages of the newest. An honest operator has the fifth newest.
+// fallback returns an earlier checkpoint to fetch before goal, or nil. Operators serve no page of a checkpoint that
+// they have not reached, so only liars may hold the pages of the newest. Of the five newest that operators show, one is
+// an honest operator's.
 func (o *lookout) fallback(goal *cert.CertifiedCheckpoint, stalled bool) *cert.CertifiedCheckpoint {
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -139,7 +140,8 @@ func (o *lookout) fallback(goal *cert.CertifiedCheckpoint, stalled bool) *cert.C
 	return nil
 }
 
-// lacks reports whether k has other records than an earlier checkpoint, which may be nil. An idle shard makes checkpoints too.
+// lacks reports whether checkpoint k has records that an earlier one, which may be nil, does not. A higher number does
+// not show that, since an idle shard makes checkpoints too.
 func lacks(have, k *cert.CertifiedCheckpoint) bool {
 	return have == nil || trust.Precedes(have, k) && have.LogRoot != k.LogRoot
 }
@@ -194,8 +196,9 @@ func (o *lookout) wasCurrent(at time.Time) {
 	}
 }
 
-// byTheClock returns a past moment as the clock would name it after any step. The wall clock may have been set back since, and the monotonic
-// one leaves out the time for which the machine was suspended, so the longer of their two ages counts.
+// byTheClock returns a past moment as a time of day that is no more recent than it truly is. The wall clock may have
+// been set back since, and the monotonic one leaves out the time for which the machine was suspended, so the longer of
+// their two ages counts.
 func byTheClock(moment time.Time) time.Time {
 	if moment.IsZero() {
 		return moment

@@ -35,7 +35,8 @@ func (l *lister) names(source *admit.Source, m *wire.GetNames) wire.Message {
 	if !paid {
 		return refusal(m.ID, wire.Overloaded)
 	}
-	// The reply states no age, so the index of an old disk, or of a mirror that is cut off, would pass for a whole list.
+	// The reply does not say how old it is, so an index on an old disk, or at a mirror that is cut off, would pass for
+	// a whole list. Refuse instead.
 	if current, err := l.service.Standing(); err != nil || time.Since(current) > silentAfter {
 		return refusal(m.ID, wire.NotReady)
 	}

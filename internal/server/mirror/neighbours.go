@@ -31,8 +31,9 @@ const (
 	surveyTimeout                    = 2 * time.Second
 	// A neighbour that has let this mirror fall behind is passed over for firstShun, and each time after that for twice as long.
 	firstShun, longestShun = time.Minute, time.Hour
-	// A neighbour is usually late because the operators' links are full, and a city that left it for them would multiply what they have to
-	// send. So one that has sent pages within fedLately is forgiven so many lapses at once, and then one in each lapseEvery.
+	// A neighbour is usually late because the operators' links are full, and if its city turned to the operators, they
+	// would have even more to send. So a neighbour that has sent pages within fedLately is forgiven for being late:
+	// lapses times at once, and then once in each lapseEvery.
 	fedLately, lapses, lapseEvery = 10 * time.Second, 4, 30 * time.Second
 )
 
@@ -64,12 +65,14 @@ func (m *standalone) chooseNeighbours(ctx context.Context, f *follower) {
 			shunned[failed.addr], gap = shun{length, time.Now().Add(length)}, firstSurveyGap/2
 			f.Log.Info("the mirror has fallen behind, so it leaves its neighbour for the operators", "neighbour", failed.addr)
 			continue
-		case <-time.After(gap/2 + rand.N(gap)): // Two that chose at the same moment could choose each other.
+		case <-time.After(gap/2 + rand.N(gap)): // The pause is random, since two mirrors that chose at the same moment could choose each other.
 		}
 		current := f.neighbour.Load()
 		found, listed := m.recentSurvey(ctx, gap/2)
 		found = slices.DeleteFunc(found, func(n *neighbour) bool {
-			// A mirror that others can find keeps its place unless they would prefer the other too. A busy link makes an upstream seem far.
+			// Pass a neighbour over if this mirror is listed and has the lower key, since others will then choose this
+			// one. Also pass over one that is shunned, or far, unless it is the present upstream, which a busy link can
+			// make seem far.
 			return listed && compareKeys(n.key, m.key) > 0 || time.Now().Before(shunned[n.addr].until) || !n.near && !n.is(current)
 		})
 		var next *neighbour
@@ -192,7 +195,8 @@ func askStatus(conn transport.Conn) (status *wire.Status, near bool) {
 	return status, near
 }
 
-// adoptNeighbour makes the upstream that of the last choice. Only the goroutine that follows the ledger may call it.
+// adoptNeighbour starts to fetch from the neighbour that was last chosen. Only the goroutine that follows the ledger
+// may call it.
 func (f *follower) adoptNeighbour() {
 	if chosen := f.neighbour.Load(); chosen != f.adopted {
 		f.closeUpstream()
@@ -217,7 +221,8 @@ func (f *follower) leaveNeighbour() {
 
 func (f *follower) forgivesLapse() bool { return time.Since(f.fedAt) < fedLately && f.lapses.Allow() }
 
-// noteFed ends a fetch from the upstream, before which the ledger held so many pages.
+// noteFed is called after a fetch from the upstream, and notes whether that has brought pages. The ledger had held
+// pages before it.
 func (f *follower) noteFed(held uint64) {
 	if f.Ledger.Held() > held {
 		f.fedAt = time.Now()

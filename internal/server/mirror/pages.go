@@ -31,12 +31,13 @@ type pages struct {
 	ledger       *ledger.Ledger
 	newest, bulk pagesQueue
 	histories    pagesQueue // pages of a name's history, which have a budget of their own
-	// These give up half as large a part of their budgets as the pages that are served here take of theirs, and so keep over a third.
+	// yielding are the queues that give way to this one. Whatever fraction of its budget is used here, they give up
+	// half that fraction of theirs, and so keep over a third.
 	yielding []*pagesQueue
 
 	mu     sync.Mutex
 	queued map[transport.Conn]int
-	sizes  []uint64 // of the log at the last few checkpoints, oldest first
+	sizes  []uint64 // the ledger's number of pages at the last few checkpoints, oldest first
 }
 
 type pagesQueue struct {

@@ -12,15 +12,16 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// A probe is the last lookup that a mirror made for itself. Connections show nothing about lookups, since an operator that awaits a
-// vouch keeps them open, and shows its checkpoint, but signs no statement.
+// A probe is the last lookup that a mirror made for itself, to check its health. Open connections are no such check: an
+// operator that awaits a vouch keeps them open and shows its checkpoint, but signs no statement.
 type probe struct {
 	mu       sync.Mutex
 	ended    time.Time
 	answered bool
 }
 
-// proves reports whether a lookup is answered. However often it is called, the operators are asked once in reviewEvery at most.
+// proves reports whether the mirror can now prove a lookup fresh. However often it is called, the operators are asked
+// once in reviewEvery at most.
 func (f *follower) proves() bool {
 	p := &f.probe
 	p.mu.Lock()

@@ -22,12 +22,12 @@ const (
 	questionLife = 3 * time.Second
 	// retryEvery is how often a question goes again to those who refused it, or have reconnected.
 	retryEvery = 100 * time.Millisecond
-	// overloadPatience is how long a question is repeated to overloaded operators. Liars may all say so, and then one honest
-	// operator's passing refusal must not be the end of it, however late it comes.
+	// overloadPatience is how long a question is repeated to operators that say that they are overloaded. Liars may all
+	// say so, and one honest operator's passing refusal must then not end the question, however late it comes.
 	overloadPatience = 5 * retryEvery
-	// At first only so many operators are asked about a certificate that one is honest. After everyoneAfter all are. An operator drops the
-	// endorsements that come before their bundle, so liars who send a bundle late to one part of the world leave all the operators there
-	// without its certificates.
+	// At first only five operators are asked for a certificate, so that one is honest. After everyoneAfter all are. An
+	// honest one may lack it: an operator drops the endorsements that come before their bundle, so liars who send a
+	// bundle late to one part of the world leave all the operators there without its certificates.
 	everyoneAfter = 4 * retryEvery
 	// maxItems keeps an answer far below the largest message, even if each item has a certificate.
 	maxItems = 512
@@ -50,7 +50,7 @@ func (e *lookup) version() uint64 { return cmp.Or(e.item.Version(), e.unread) }
 
 func (e *lookup) isHorizon() bool { return crowd.IsHorizon(cert.PrefixOf(e.name)) }
 
-// shown returns what the operators' exceptions are held against.
+// shown returns the version with which the mirror would now answer, which the operators' exceptions are compared with.
 func (e *lookup) shown() uint64 {
 	if e.isHorizon() {
 		return e.checkpoint.Number
@@ -58,7 +58,7 @@ func (e *lookup) shown() uint64 {
 	return e.version()
 }
 
-// upgrade shows newer instead, if it is newer. It may be nil.
+// upgrade answers the lookup with a certified record instead, if that is newer than the one in hand. It may be nil.
 func (e *lookup) upgrade(newer *cert.Certified) {
 	if newer == nil || newer.Record.Version <= e.version() {
 		return
@@ -88,7 +88,7 @@ type question struct {
 	reviewed   bool
 	sentOn     [roster.MaxSeats]*transport.Conn
 	statements []*cert.Statement // verified, of the newest roster, quickest first
-	unverified []*cert.Statement // likewise, until there are enough to answer with
+	unverified []*cert.Statement // the same, but unverified until there are enough to answer with
 	overloaded roster.Set
 	insistent  roster.Set    // those that have refused as overloaded more than once
 	sought     [2]int        // how many statements and helpers there were at the last seek
@@ -208,7 +208,7 @@ func (q *question) fetch() error {
 	return q.prove(q.open)
 }
 
-// weigh counts the records of the open lookups as all that the question holds.
+// weigh updates the count of the bytes of records that the question holds, from its open lookups.
 func (q *question) weigh() {
 	before := q.bytes
 	q.bytes = 0
@@ -220,8 +220,9 @@ func (q *question) weigh() {
 	q.readAhead.Add(q.bytes - before)
 }
 
-// advance answers the names that can be. If it must read the ledger for that, it waits for a turn, and keeps it until the answers
-// are sent. Otherwise hundreds of questions could each hold records that nothing has counted, while they waited for the processor.
+// advance answers the names that now have enough statements. If it must read the ledger for that, it waits for a turn,
+// and keeps the turn until the answers are sent. Otherwise hundreds of questions could each hold records that nothing
+// has counted, while they waited for the processor.
 func (q *question) advance() error {
 	behind := q.behind()
 	if q.fetched && len(behind) == 0 {
@@ -231,7 +232,7 @@ func (q *question) advance() error {
 	q.proving <- struct{}{}
 	defer func() { <-q.proving }()
 	if q.fetched {
-		_ = q.prove(behind) // they keep what they had
+		_ = q.prove(behind) // on an error they keep the proofs that they had
 	} else if err := q.fetch(); err != nil {
 		return err
 	}
@@ -300,8 +301,9 @@ func (q *question) prove(lookups []*lookup) error {
 	return nil
 }
 
-// seek asks the quickest operators to say when they have the certificates that hold names up. If each sent the certificate itself, a slow
-// registry would fill its own links with copies: the later its checkpoints and certificates, the more of them mirrors would ask for.
+// seek gets the certificates for which some names are waiting. It asks the quickest operators only to say when they
+// have one, and not to send it. If each sent the certificate itself, a slow registry would fill its own links with
+// copies: the later its checkpoints, the more of them mirrors would ask for.
 func (q *question) seek(helpers int) {
 	if q.sought == [2]int{len(q.statements), helpers} {
 		return // liars can make an exception of every name, so this must not be done at every event
@@ -325,7 +327,8 @@ func (q *question) seek(helpers int) {
 	}
 }
 
-// enough returns the least version that a quorum's exceptions allow. Higher ones need not be sought, and may be liars' inventions.
+// enough returns the least version of a name that a quorum's statements would accept. Higher ones need not be sought,
+// and may be liars' inventions.
 func (q *question) enough(e *lookup) uint64 {
 	versions := make([]uint64, 0, roster.MaxSeats)
 	for _, s := range q.statements {
@@ -364,7 +367,8 @@ func (q *question) settle() {
 		ready = append(ready, e)
 		return true
 	})
-	// The horizon waits for a checkpoint, which says nothing of how far away the operators are.
+	// Time the question by its first ordinary name. A lookup of the horizon waits for a checkpoint, which says nothing
+	// of how far away the operators are.
 	if !q.reviewed && slices.ContainsFunc(ready, func(e *lookup) bool { return !e.isHorizon() }) {
 		q.reviewed = true
 		q.lastWait.Store(int64(time.Since(q.began)))
@@ -408,7 +412,7 @@ func (q *question) deliver(part []*lookup) {
 	q.asks[index].conn.Send(m)
 }
 
-// surcharge has a source pay so many more lookups, for records that are large.
+// surcharge charges a source for so many more lookups, because its records are large.
 func (s *Service) surcharge(source *admit.Source, lookups int) {
 	if lookups == 0 {
 		return

@@ -13,7 +13,8 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// Beyond these bounds a name waits for the next checkpoint, which is slower but as good.
+// These bound the certificates that a mirror fetches ahead of its ledger. Beyond them a name waits for the next
+// checkpoint, which is slower but as good.
 const (
 	// With maxRecent records that the ledger lacks, no more are asked for until it advances. Operators build certificates in
 	// the loop that makes checkpoints, so the later those are, the less they must be asked.
@@ -22,8 +23,9 @@ const (
 	// this bounds what a liar's invented exceptions can cost in each wantLife.
 	maxWantsPerSeat = 256
 	wantLife        = 3 * time.Second
-	// One owner can use all of those up, with updates that only the log can decide. So a source that has caused fewer than fewWants
-	// of a seat's wants is served beyond that bound, up to twice it, and one that has caused none up to four times it.
+	// One owner can use up a seat's whole bound, with updates that only the log can decide. So a source that has caused
+	// fewer than fewWants of a seat's wants is served up to twice the bound, and one that has caused none up to four
+	// times it.
 	fewWants = 4
 )
 
@@ -33,7 +35,7 @@ type recent struct {
 	records map[record.NameHash]*cert.Certified // the newest of each name
 	wants   map[record.Slot]*want
 	wantsOf [roster.MaxSeats]int
-	caused  map[cause]int // how many wants have each
+	caused  map[cause]int // how many wants each cause has
 	swept   time.Time
 	arrival chan struct{} // closed when a record is added
 }
@@ -46,7 +48,7 @@ type want struct {
 	since  time.Time
 }
 
-// A cause is whose exception a want rests on, and whose ask drew that.
+// A cause is the seat whose exception has led to a want, and the source whose ask drew that exception.
 type cause struct {
 	seat   int
 	source *admit.Source
@@ -82,7 +84,8 @@ func (r *recent) has(slot record.Slot) bool {
 	return held != nil && held.Record.Version >= slot.Version
 }
 
-// request notes that an operator lists slots as exceptions, and returns those that are news, to be asked of it.
+// request records that an operator's exceptions demand some slots which the mirror lacks. It returns those that are not
+// wanted yet, whose certificates the caller must ask that operator for.
 func (r *recent) request(seat int, lacks []lack) (news []record.Slot) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -164,7 +167,7 @@ func (r *recent) offer(v *cert.Verifier, m *wire.Outcome) error {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if v.Roster() != judgedBy { // It would escape forget.
+	if v.Roster() != judgedBy { // The roster has changed since it was verified, and forget may have run already.
 		return nil
 	}
 	r.drop(m.Slot)

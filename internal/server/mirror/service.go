@@ -43,12 +43,14 @@ const (
 	// lookupBytes is how much of a record counts as one more lookup.
 	lookupBytes = 1024
 	retryMS     = 250
-	// gatherShare is the part of an answer's time for which asks are gathered, however few they are. A question costs every operator
-	// several packets, so otherwise a mirror with few readers would cost them ten times as much as a busy one.
+	// gatherShare says that asks are gathered for this fraction of an answer's usual time, however few they are. A
+	// question costs every operator several packets, so otherwise a mirror with few readers would cost them ten times
+	// as much for each lookup as a busy one.
 	gatherShare = 8
 	// longestGather bounds that. It is reached only when statements are slow, which is when operators have least time for questions.
 	longestGather = 40 * time.Millisecond
-	// shedRetryMS is short, or the queue would run dry while every reader stays away.
+	// shedRetryMS is the wait that a reader is told when its ask has queued for too long. It is short, or the queue
+	// would run dry while every reader stayed away.
 	shedRetryMS = 50
 )
 
@@ -63,7 +65,8 @@ type ServiceConfig struct {
 	Dial func(ctx context.Context, seat int) (transport.Conn, error)
 	// CatchUpBytes limits the pages served each second, to all together. Zero means no limit.
 	CatchUpBytes float64
-	// StrangersCatchUpBytes, unless it is zero, takes the place of that for those whom nobody vouches for.
+	// StrangersCatchUpBytes, unless it is zero, is that limit for callers who are not operators, certified mirrors or
+	// trusted networks.
 	StrangersCatchUpBytes float64
 	// Lookups is how many a second the operators are taken to allow this mirror, if they limit it. Zero means that they do not.
 	Lookups float64
@@ -91,15 +94,15 @@ type Service struct {
 	roster    *roster.Roster // the newest that followRoster has acted on
 
 	answered, asked  atomic.Uint64            // names answered, and questions asked
-	refused          [obstacles]atomic.Uint64 // names
+	refused          [obstacles]atomic.Uint64 // names refused, by cause
 	ration           *ration
-	capacity, uplink *capacity    // of the processor, and of the link
+	capacity, uplink *capacity    // what lookups may take of the processor, and of the link
 	lastWait         atomic.Int64 // how long the last question waited for its first answer
 	readAhead        atomic.Int64 // bytes of records that questions hold
 
 	mu        sync.Mutex
 	gathered  []*ask
-	names     int    // gathered, or in a question and not answered
+	names     int    // how many names are under way: gathered, or in a question and not answered
 	lastID    uint64 // of a question
 	questions map[uint64]*question
 	followers map[transport.Conn]bool
@@ -108,7 +111,7 @@ type Service struct {
 // An ask is a reader's, with the way back.
 type ask struct {
 	*wire.Ask
-	told   uint64 // takes the place of Has, once the reader has been sent a Basis
+	told   uint64 // replaces Has, once the reader has been sent a newer checkpoint in a Basis
 	conn   transport.Conn
 	source *admit.Source
 }
@@ -279,7 +282,7 @@ func (s *Service) admit(a *ask) (wire.Reason, obstacle, bool) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	switch { // The last three charge for the ask.
+	switch { // The last three cases charge for the ask.
 	case !s.hasRoom(a):
 		return wire.Overloaded, noRoom, false
 	case !s.ration.allows(a):
@@ -410,8 +413,9 @@ func (s *Service) peek(m *wire.Peek, source *admit.Source) wire.Message {
 	return &wire.Answer{ID: m.ID, Answer: cert.Answer{Checkpoint: e.checkpoint, Items: []cert.Item{e.item}}, Age: wire.AgeSince(current)}
 }
 
-// recentToPeekAt returns a name's recent record, unless its certificate is retired. A reader allows that of a
-// checkpoint alone, so it would be left with nothing.
+// recentToPeekAt returns a name's record that is newer than the ledger, unless its certificate has a retired key. A
+// reader may accept a retired checkpoint as a last resort, but never a retired certificate, and would be left with
+// nothing.
 func (s *Service) recentToPeekAt(name record.NameHash) *cert.Certified {
 	newer := s.recent.get(name)
 	if newer != nil && newer.Certificate != nil && s.Verifier.Retired(newer.Certificate) {
@@ -420,8 +424,9 @@ func (s *Service) recentToPeekAt(name record.NameHash) *cert.Certified {
 	return newer
 }
 
-// announce shows a follower the ledger's checkpoint. Number 0 has no certificate, and is believed on the word of nine operators that
-// nothing has happened since. One that has lost its disk cannot say that.
+// announce sends a follower the ledger's checkpoint. Checkpoint 0 has no certificate, and is believed on the word of
+// nine operators that nothing has happened since. An operator that may have lost its disk cannot say that, and so sends
+// nothing.
 func (s *Service) announce(conn transport.Conn) {
 	if checkpoint := s.Ledger.Checkpoint(); checkpoint != nil && (checkpoint.Number > 0 || s.Forgetful == nil || !s.Forgetful()) {
 		conn.Send(&wire.Checkpoint{Certified: checkpoint})

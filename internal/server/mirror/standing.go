@@ -21,7 +21,7 @@ type stamp struct{ checkpoint, unix uint64 }
 
 func (s *stamp) Code(c *codec.Codec) { c.Uint64(&s.checkpoint); c.Uint64(&s.unix) }
 
-// readStamp takes a stamp that is damaged, or is ahead of the ledger or the clock, for none.
+// readStamp loads the stored stamp. It ignores one that is damaged, or is ahead of the ledger or the clock.
 func (s *Service) readStamp() {
 	var last stamp
 	found, err := stampFormat.Read(s.FS, &last)

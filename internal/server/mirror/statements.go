@@ -101,8 +101,9 @@ func (q *question) hear(r reply) {
 	}
 }
 
-// twinsOf returns a test for hashes that only share a prefix with one of some names. A reader can make up any number of those for a
-// name that is being written. Each draws an exception, and no certificate of it would ever come.
+// twinsOf returns a test for hashes that share a prefix with one of some names, and are not that name. A reader can
+// make up any number of those for a name that is being written. Each draws an exception, and the mirror would wait for
+// a certificate that can never come.
 func twinsOf(names []record.NameHash) (isTwin func(record.NameHash) bool) {
 	prefixes, whole := map[cert.Prefix]bool{}, map[record.NameHash]bool{}
 	for _, name := range names {

@@ -7,19 +7,21 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// A party is whom the loop's time is shared among: each seat, with its certified mirrors, then each seat's votes and blocks, and then these.
+// A party is one of the groups among which the loop's time is shared. Each seat is one, together with its certified
+// mirrors. Each seat's votes and blocks are another. The constants below are the rest.
 type party int
 
 const (
 	ownMirrors party = 2*roster.MaxSeats + iota
 	writers          // all clients together, so that no mob outweighs the peers
-	askers           // and likewise their watches and peeks
+	askers           // all clients' watches and peeks together
 	sponsored        // all sponsors together, whom no mob may keep waiting
 	itself           // what has finished in the background, which goes first
 	parties          // how many there are
 )
 
-// votesOf returns the party of a seat's votes and blocks. As the seat's own party, they would wait for the turns of its bundles.
+// votesOf returns the party of a seat's votes and blocks. They are apart from the seat's own party, or they would wait
+// behind its bundles.
 func votesOf(seat int) party { return party(roster.MaxSeats + seat) }
 
 func (p party) isVotes() bool { return p >= votesOf(0) && p < ownMirrors }
@@ -31,15 +33,15 @@ type agenda struct {
 
 	mu    sync.Mutex
 	lines [parties]agendaLine
-	turn  time.Duration // the highest used with which a line has gone
+	turn  time.Duration // the highest used that any party had when it was served
 }
 
 type agendaLine struct {
 	events  fair[any, func()]
-	used    time.Duration // but for when it had nothing waiting
-	owed    time.Duration // of long events, which is taken out of its idle time instead
+	used    time.Duration // the loop's time that the party has had; raised when it has been idle, so that it saves none up
+	owed    time.Duration // time of long events that has yet to be charged: see longEvent
 	since   time.Duration // when it last had nothing waiting, roughly
-	drained bool          // since the loop last asked
+	drained bool          // it has had nothing waiting at some moment since the loop last asked
 }
 
 // writersWeight gives the writers, the sponsors and the seat's own mirrors each as much of a full loop as so many seats.
@@ -49,12 +51,14 @@ const writersWeight = 4
 // queue would wait for a long event of every other party. A liar who sends votes without end gains this once.
 const votesHeadStart = 2 * time.Millisecond
 
-// An event is timed by the clock, so one during which the host or the kernel takes the loop's core away seems to take tens of milliseconds.
-// If that were charged at once, the party would wait until every other had had as much: a seat's votes, for 150 ms. So an event is charged
-// longEvent at most, and a party may owe the rest up to mostOwed, which is all that a liar gains.
+// Events are timed by the wall clock, so one seems to take tens of milliseconds if the kernel takes the loop's core
+// away meanwhile. Charging that at once would make the party wait until every other had had as much, which for a seat's
+// votes is 150 ms. So an event is charged longEvent at most. The party may owe the rest, up to mostOwed, which is all
+// that a liar gains by this.
 const longEvent, mostOwed = time.Millisecond, 100 * time.Millisecond
 
-// itemCost gives a sender some thirty writes or watches in each of its turns.
+// itemCost is what one write or watch costs in the agenda's fair queues. It gives a sender some thirty of them in each
+// of its turns.
 const itemCost = 16
 
 func newAgenda() *agenda { return &agenda{ready: make(chan struct{}, 1), turn: votesHeadStart} }
@@ -110,7 +114,7 @@ func (a *agenda) next() (party, func()) {
 	return next, event
 }
 
-// hasVotes reports whether any are waiting that are within their head start.
+// hasVotes reports whether any seat has votes waiting that are within its head start.
 func (a *agenda) hasVotes() bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()

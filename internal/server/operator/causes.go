@@ -8,7 +8,7 @@ import (
 
 // Causes counts, by their causes, the things that went wrong at an operator since it started.
 type Causes struct {
-	Views      map[string]uint64 // that ended, by the ground of this operator's last complaint in each
+	Views      map[string]uint64 // views that ended, by the ground of this operator's last complaint in each
 	Complaints map[string]uint64
 	Writes     map[string]uint64 // that the admission controller refused as overloaded
 	Lookups    map[string]uint64 // names that were refused

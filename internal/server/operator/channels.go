@@ -22,9 +22,9 @@ type channelPlan struct {
 	// queue bounds the bytes that wait on one connection for a peer that does not read. The connection is then dropped, and what
 	// still matters is sent again on the next.
 	queue allotment
-	// warm is the bytes a second that each connection is kept ready for, which is at least three times what it carries at 20,000
-	// writes a second, under the default rules, and more where a backlog must cross it at once.
-	// The kernel spreads a message over the time that it takes at that rate.
+	// warm is the rate, in bytes a second, for which each connection's TCP window is kept open. It is at least three
+	// times what the connection carries at 20,000 writes a second under the default rules, and more where a backlog
+	// must cross it at once. The kernel spreads a message over the time that it takes at that rate.
 	warm int
 	// messages and bytes are what one peer may send in a second, on all its connections together, before it is read more slowly.
 	// They are several times what an honest peer needs, even while liars make it pass on all that they may.
@@ -67,7 +67,7 @@ type linkID struct {
 	index   int
 }
 
-// linkIDs lists them all.
+// linkIDs lists every connection that an operator makes to one peer.
 var linkIDs = func() (ids []linkID) {
 	for channel := range wire.Channels {
 		for index := range channelPlans[channel].connections {
@@ -81,7 +81,7 @@ var linkIDs = func() (ids []linkID) {
 // honest peers throttled until every operator had restarted. They are safe for concurrent use.
 type budgets struct {
 	mu              sync.Mutex
-	rules           roster.Rules // that they were made for
+	rules           roster.Rules // the rules for which the budgets were made
 	messages, bytes [wire.Channels]admit.Budget
 }
 

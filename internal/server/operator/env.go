@@ -13,7 +13,7 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// env is the node's world.
+// env implements world.Env, by which the node reaches the network, the clock and the ledger.
 type env struct{ *Operator }
 
 func (e env) Now() time.Duration { return e.clock() }
@@ -44,7 +44,8 @@ type broadcast []transport.Conn
 
 func (b broadcast) Send(m wire.Message) { transport.Broadcast(b, m) }
 
-// voters are some peers' connections for a vote or a block. That is encoded anew for each, which would take a twelfth of a leader's loop.
+// voters are the connections on which a vote or a block goes to some peers. It is encoded anew for each of them, which
+// would take a twelfth of a leader's loop, so the outbox does that.
 type voters struct {
 	conns [roster.MaxSeats]transport.Conn // by seat
 	watch *stopwatch
@@ -53,8 +54,9 @@ type voters struct {
 
 func (v *voters) Send(m wire.Message) { sendVotes([]letter{{v, m}}) }
 
-// sendVotes gives one peer all of its letters, and then the next. A batch, its report and the progress that follows then leave in one
-// packet. If each went to every peer before the next, the connections would have begun to write meanwhile.
+// sendVotes sends one peer all of its messages, and then goes on to the next peer. A batch, its report and the progress
+// that follows then leave in one packet. If each message went to every peer before the next, the connections would have
+// begun to write in between.
 func sendVotes(letters []letter) {
 	for seat := range roster.MaxSeats {
 		for _, l := range letters {
@@ -132,15 +134,17 @@ func (o *Operator) repair() {
 	}
 }
 
-// keepHistory has a fetcher of its own too, since one segment can take minutes.
+// keepHistory copies and archives the ledger's old pages until the operator stops. It has a fetcher of its own, since
+// one segment can take minutes, and would hold up a catch-up.
 func (o *Operator) keepHistory() {
 	fetcher := catchup.New(o.ledger, o.dialPeer, int(o.verifier.Size()), o.node.Seat(), o.cfg.Log)
 	defer fetcher.Close()
 	fetcher.KeepHistory(o.ctx, o.cfg.Limits.CatchUpBytes)
 }
 
-// whilePagesCome lets fetch run for as long as pages keep coming, from more peers than can lie. A peer that has not reached a checkpoint
-// serves none of its pages, so liars who have one to themselves could otherwise dole out the whole ledger. What has come is kept.
+// whilePagesCome runs fetch, and cancels it unless pages keep coming from more peers than can lie. Honest peers serve
+// no pages of a checkpoint that they have not reached. Liars who alone have a checkpoint could otherwise keep the
+// operator waiting while they doled out the whole ledger. The pages that have come are kept.
 func (o *Operator) whilePagesCome(fetch func(context.Context) error) error {
 	ctx, giveUp := context.WithCancel(o.ctx)
 	defer giveUp()

@@ -3,13 +3,13 @@ package operator
 // quantum is the cost that a sender may spend in one turn. It is that of some thirty writes, or of five questions.
 const quantum = 512
 
-// A fair is a queue for each sender, served in turn by deficit round robin (Shreedhar and Varghese, 1995). A sender with a
-// long queue therefore holds up nobody but itself. The zero fair is empty.
+// A fair is a fair queue: it has a line for each sender, and serves those by deficit round robin (Shreedhar and
+// Varghese, 1995). A sender with a long line therefore holds up nobody but itself. The zero fair is empty.
 type fair[K comparable, T any] struct {
 	senders     map[K]*line[K, T]
 	first, last *line[K, T] // those with items, in the order of their turns
 	length      int
-	spare       []*line[K, T] // most senders come and go with every item
+	spare       []*line[K, T] // empty lines for reuse, since most senders come and go with every item
 }
 
 type line[K comparable, T any] struct {

@@ -5,7 +5,8 @@ import (
 	"github.com/ark-registry/ark/internal/store/frozen"
 )
 
-// handIn offers the node each certificate that is from before a rescue, which may have frozen its record. It has no use for others.
+// handIn takes certificates that an owner has handed in. It gives the node those from before a rescue, since that may
+// have frozen their records, and ignores the others.
 func (o *Operator) handIn(s *session, m *wire.HandIn) {
 	for _, c := range m.Certificates {
 		if o.verifier.LastRescue() == 0 || !s.Updates.Take(1) {

@@ -20,14 +20,16 @@ const (
 	reviewEvery, probeEvery = time.Second, 4 * time.Second
 	// probePatience is how long it has to answer. TCP takes many minutes to give up on a path that only drops packets.
 	probePatience = 5 * time.Second
-	// complainAfter keeps a link that mends at once out of the log, and complainEvery one that stays down from filling it.
+	// complainAfter is how long a link must be down before that is logged, and complainEvery how often it is logged
+	// again.
 	complainAfter, complainEvery = 2 * time.Second, time.Minute
 )
 
-// probedLink carries the probes. Shares are small, so a probe does not wait behind them.
+// probedLink is the connection that carries the probes. It is the one for shares, which are small, so a probe does not
+// wait behind them.
 var probedLink = linkID{channel: wire.Unsealing}
 
-// votesLink is the one without which a peer hears nothing that counts.
+// votesLink is the connection for votes. While it is down, this operator counts for nothing at that peer.
 var votesLink = linkID{channel: wire.Votes}
 
 var errSilent = errors.New("it is connected but does not answer: it has stalled, or packets are being dropped")
@@ -38,10 +40,10 @@ type health struct {
 	faults     map[linkID]error // why each connection that is down is so
 	probed     transport.Conn   // the connection that probes go on, while it is up
 	askedAt    time.Time        // when the probe that awaits its answer was sent, or zero
-	owedSince  time.Time        // the same for one that was lost with its connection, until another is answered
+	owedSince  time.Time        // when a probe was sent that was lost with its connection, until another is answered
 	nextProbe  time.Time
 	roundTrip  time.Duration // of the last probe, or 0 if there has been none on this connection
-	release    string        // the peer's own word
+	release    string        // the peer's version of the software, by its own word
 	downSince  time.Time
 	voting     bool      // votesLink is up
 	votedUntil time.Time // when it last went down
@@ -171,5 +173,5 @@ func (o *Operator) watchLinks() {
 // Rosters returns the operator's verifier, which knows every roster that the operator does.
 func (o *Operator) Rosters() *cert.Verifier { return o.verifier }
 
-// Checkpoint returns the newest that the ledger holds, or nil. Unlike Status it is never a moment behind.
+// Checkpoint returns the newest checkpoint that the ledger holds, or nil. Unlike Status it is never a moment behind.
 func (o *Operator) Checkpoint() *cert.CertifiedCheckpoint { return o.ledger.Checkpoint() }

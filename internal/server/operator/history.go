@@ -2,8 +2,8 @@ package operator
 
 import "github.com/ark-registry/ark/internal/net/wire"
 
-// history serves a page of a name's history. An update is saved ahead of the log, and whoever has to read it should not wait for the log
-// either. So the loop supplies the versions that the ledger lacks.
+// history serves a page of a name's history. An update is certified before it reaches the ledger, and a reader should
+// not have to wait for that. So the loop is asked for the certified versions that the ledger still lacks.
 func (o *Operator) history(s *session, m *wire.GetHistory) {
 	isFiled := m.Slot.Version <= o.ledger.Newest(m.Slot.Name).Slot.Version
 	if isFiled || !s.Lookups.Take(watchCost) || !s.watches.Take(1) {

@@ -9,8 +9,9 @@ import (
 	"github.com/ark-registry/ark/internal/store/ledger"
 )
 
-// recallCheckpoint gives a ledger whose files of its checkpoint are both damaged the one that the write-ahead log has noted. If all operators
-// had that damage, none could fetch a checkpoint from another. Whatever stands in the way is left to the usual repair.
+// recallCheckpoint restores the ledger's checkpoint from the write-ahead log, if both of the ledger's own copies are
+// damaged. If all operators had that damage, none could fetch a checkpoint from another. If it cannot, the usual repair
+// from peers takes over.
 func (o *Operator) recallCheckpoint() {
 	if _, err := ledger.Stored(o.cfg.FS, o.verifier); !errors.Is(err, ledger.ErrCorrupt) {
 		return

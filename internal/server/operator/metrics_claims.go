@@ -80,7 +80,8 @@ func (out sink) writes(stats *node.Stats) {
 	}
 }
 
-// clocks is given this machine's own, in milliseconds, as it was when the others were noted.
+// clocks exports the agreed time and the seats' clocks. The argument own is this machine's clock, in milliseconds, when
+// those were noted.
 func (out sink) clocks(clocks executor.Clocks, own int64) {
 	if clocks.Time == 0 {
 		return
@@ -106,7 +107,7 @@ func (c claimsCollector) budgets(out sink, stats *node.Stats) {
 
 func (c claimsCollector) opening(out sink, stats *node.Stats) {
 	snapshot := c.o.snapshot.Load()
-	if snapshot.status.Lanes == nil { // Between sessions the phase is not known.
+	if snapshot.status.Lanes == nil { // Between the core's sessions the phase is not known.
 		return
 	}
 	for phase := range executor.Paused + 1 {

@@ -75,7 +75,8 @@ func sendAll(letters []letter) {
 	}
 }
 
-// A viaOutbox is a client as the node is shown it. Only the loop may call its Send.
+// A viaOutbox is a client whose replies go through the outbox. The node is given those in place of connections. Only
+// the loop may call its Send.
 type viaOutbox struct {
 	admission.Client
 	operator *Operator

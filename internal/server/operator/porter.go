@@ -22,9 +22,10 @@ import (
 const (
 	// helloPatience is how long a caller may stay silent.
 	helloPatience = 5 * time.Second
-	// introductions is how many callers from unknown addresses the operator may be hearing because they say that they have a key. That
-	// covers all its peers' links at a start. Anyone can say so, and so one whose key turns out to be nobody's keeps its place
-	// for introductionRest after it has left. Further callers show their keys to the porter first.
+	// introductions bounds the callers from unknown addresses that the operator serves itself, and not through the
+	// porter, because they say that they have a key. It is enough for all its peers' links at a start. Anyone can say
+	// that, so a caller whose key turns out to be nobody's keeps its place for introductionRest after it has left. When
+	// no place is free, callers show their keys to the porter first.
 	introductions, introductionRest = 512, 10 * time.Second
 	// porterRest is how long the operator does without a porter after one has failed.
 	porterRest = 2 * time.Second
@@ -68,7 +69,8 @@ func (k *porterKeeper) introduce() bool {
 	}
 }
 
-// isFromThisMachine spares "ark dev", and any other registry on one machine, a porter for each operator.
+// isFromThisMachine reports whether a call is local. Such calls start no porter, so "ark dev" and any other registry on
+// one machine need no second process for each operator.
 func isFromThisMachine(conn net.Conn) bool {
 	local, _ := netip.ParseAddrPort(conn.LocalAddr().String())
 	remote, _ := netip.ParseAddrPort(conn.RemoteAddr().String())
@@ -98,7 +100,8 @@ func (d *door) ensurePorter() *porter.Process {
 	return p
 }
 
-// outlivePorter serves a porter's uplinks, and sees that it is gone when one of those ends or the operator stops.
+// outlivePorter serves a porter's connections to the operator, and kills the porter when one of those ends or the
+// operator stops.
 func (d *door) outlivePorter(p *porter.Process) {
 	ended := make(chan error, len(p.Uplinks))
 	for _, uplink := range p.Uplinks {
@@ -125,7 +128,8 @@ func (d *door) briefing() porter.Briefing {
 	return b
 }
 
-// briefPorter returns the bytes that strangers have been sent since the last call, by the operator and by its porter.
+// briefPorter sends the porter its next briefing. It returns the bytes that strangers have been sent since the last
+// call, by the operator and by its porter.
 func (d *door) briefPorter() (replied int64) {
 	if p := d.porter.Load(); p != nil {
 		replied = p.Brief(d.briefing())

@@ -16,14 +16,14 @@ var PutVotesFirst = sync.OnceFunc(func() {
 	}
 })
 
-// nicer leaves a thread a third of the weight of its process's others. With much less, any other busy program on the machine would
-// starve the operator's work.
+// nicer is added to the niceness of background threads, which leaves each a third of the weight of the others. With
+// much less, any other busy program on the machine would starve the operator's work.
 const nicer = 5
 
 // lowerThread lowers the calling thread alone, which is how Linux reads this call. If it is refused, votes are merely slower.
 func lowerThread() { _ = syscall.Setpriority(syscall.PRIO_PROCESS, 0, niceness()+nicer) }
 
-// niceness returns that of the calling thread.
+// niceness returns the niceness of the calling thread.
 func niceness() int {
 	const offset = 20 // The kernel returns this less the niceness.
 	priority, err := syscall.Getpriority(syscall.PRIO_PROCESS, 0)

@@ -18,8 +18,9 @@ const (
 	maxQueuedNames = 1 << 20
 )
 
-// question has a mirror's question answered or refused, without troubling the loop. Peers and certified mirrors have budgets that
-// nobody else can spend, and wait only at the wicket. Anyone can be a stranger many times over, so those share one goroutine.
+// question answers or refuses a mirror's question, without using the loop. Peers and certified mirrors have budgets
+// that nobody else can spend, so their questions are answered in their own goroutines, as the wicket allows. Anyone can
+// be a stranger many times over, so all strangers share one goroutine.
 func (o *Operator) question(s *session, q *wire.Question) {
 	s.Requests.Charge(questionRequests - 1)
 	switch {
@@ -51,14 +52,14 @@ func (o *Operator) answer(s *session, q *wire.Question) {
 // costOf returns the work of answering a question, in names.
 func costOf(q *wire.Question) int { return signatureNames + q.Names() + len(q.Asks) }
 
-// questions is those of strangers. Sources take turns by the work that they ask for, so a mob slows down only the mirrors that
-// ask for more than each of its own addresses does.
+// questions is the queue of strangers' questions. Sources take turns by the work that they ask for, so a mob slows down
+// only the mirrors that ask for more than each of its own addresses does.
 type questions struct {
 	arrived chan struct{}
 
 	mu     sync.Mutex
 	queue  fair[*admit.Source, asked]
-	shares map[*admit.Source]int // of the cost
+	shares map[*admit.Source]int // the cost that each source has queued
 	cost   int
 }
 

@@ -12,15 +12,16 @@ import (
 // RevokeRelays has this operator and its peers serve some of its mirrors as strangers, whatever warrants they show. It must come before Run.
 func (o *Operator) RevokeRelays(keys ...record.PublicKey) { o.mirrors.revoked = keys }
 
-// tellRevoked begins a link with this seat's revoked mirrors, so that the peer need store nothing. A stolen one could otherwise spend
-// there the budget that the sound ones share. Of too long a list it sends the end, whose warrants are the likeliest to hold still.
+// tellRevoked sends a peer the keys of this seat's revoked mirrors, at the start of each link, so that the peer need
+// store nothing. A stolen mirror could otherwise spend the budget that this seat's sound ones share at that peer. If
+// the list is too long it sends the end, whose warrants are the likeliest to be still valid.
 func (o *Operator) tellRevoked(link transport.Conn) {
 	if keys := o.mirrors.revoked; len(keys) > 0 {
 		link.Send(&wire.GetStatus{Ping: true, Revoked: keys[max(0, len(keys)-wire.MaxWarrants):]})
 	}
 }
 
-// revoke takes another seat's list of its revoked mirrors, and closes their sessions.
+// revoke takes another seat's list of its revoked mirrors, and closes their connections.
 func (f *fleet) revoke(keys []record.PublicKey) {
 	f.mu.Lock()
 	defer f.mu.Unlock()

@@ -15,12 +15,14 @@ import (
 )
 
 const (
-	// soundFor is how long a reply counts. The quickest of that time is taken, since a queue delays every ping, whereas a lost packet or
-	// a busy processor delays only some. TCP's own smoothed round trip takes both for a queue.
+	// soundFor is for how long a ping's round trip counts. The quickest of that time is taken, since a queue delays
+	// every ping, whereas a lost packet or a busy processor delays only some. TCP's own smoothed round trip would take
+	// those for a queue too.
 	soundFor = 200 * time.Millisecond
 	// pingLife is how long a ping is waited for.
 	pingLife = 2 * time.Second
-	// The path's own round trip is the least of the last one or two pathAge. A route that has grown longer passes for a queue until then.
+	// A path's round trip with no queue is taken to be the least of the last one or two pathAge. If a route grows
+	// longer, that passes for a queue until then.
 	pathAge = 30 * time.Second
 )
 
@@ -111,10 +113,10 @@ func (s *sounder) queueing(now time.Time) (delay time.Duration, known bool) {
 	return cmp.Or(quickest, waiting) - path, quickest > 0 || path > 0 && waiting > path+soundFor
 }
 
-// ownQueue returns the delay on this operator's own link, given those to its peers. A queue there lengthens the round trip to every
-// peer, and one at a peer or on the way lengthens only some. So it takes the fifth least. Liars can make theirs anything, but honest
-// ones lie on both sides of that. While peers are missing it takes no more than the median, or in a small registry one stalled connection
-// would pass for a full link.
+// ownQueue estimates the queueing delay on this operator's own link, from the delays to its peers. A queue on its own
+// link lengthens the round trip to every peer, and one elsewhere lengthens only some. So it takes the fifth least.
+// Liars can make theirs anything, but honest ones lie on both sides of that. While peers are missing it takes no more
+// than the median, or in a small registry one stalled connection would pass for a full link.
 func ownQueue(delays []time.Duration, size roster.Size) (time.Duration, bool) {
 	if len(delays) < size.Quorum()-1 {
 		return 0, false

@@ -25,10 +25,10 @@ func (s *stopwatch) add(stage world.Stage, took time.Duration) {
 	s.stages[stage].Add(took)
 }
 
-// Wrote is for transport.Limits.
+// Wrote records how long a vote waited for the kernel. It is a callback for transport.Limits.
 func (s *stopwatch) Wrote(waited time.Duration) { s.add(world.Wire, waited) }
 
-// complete adds those stages to the core's own.
+// complete adds the stopwatch's stages to the core's own.
 func (s *stopwatch) complete(stats node.Stats) node.Stats {
 	stats.Stages[world.Core] = waitsForCores()
 	s.mu.Lock()
@@ -39,7 +39,7 @@ func (s *stopwatch) complete(stats node.Stats) node.Stats {
 	return stats
 }
 
-// waitsForCores returns the runtime's own sample of those, for the whole process.
+// waitsForCores returns how long goroutines have waited for a core, by the runtime's own sample for the whole process.
 func waitsForCores() (t world.Timing) {
 	sample := []metrics.Sample{{Name: "/sched/latencies:seconds"}}
 	metrics.Read(sample)

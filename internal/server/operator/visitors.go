@@ -10,8 +10,9 @@ import (
 	"github.com/ark-registry/ark/internal/net/wire"
 )
 
-// Small requests can draw large replies faster than a porter that is short of processor takes them. An uplink that overflowed would end
-// every client's connection, so no request is begun while more than mostBacklog waits there.
+// The operator begins no request from the porter while more than mostBacklog of replies waits on the way there. Small
+// requests can draw large replies faster than a porter that is short of processor takes them, and an overflow would end
+// every client's connection.
 const mostBacklog, backlogPause = 16 << 20, 10 * time.Millisecond
 
 // Watches are answered long after they were begun, and tens of thousands can fall due together. So a watcher whose outcome finds more than
@@ -22,7 +23,7 @@ const mostForWatches = 4 * mostBacklog
 // the collector must look through every goroutine.
 type visitor struct {
 	uplink  transport.Conn
-	number  uint64 // the porter's for it
+	number  uint64 // the number by which the porter knows it
 	remote  transport.Remote
 	session *session
 
@@ -135,7 +136,8 @@ func (d *door) handleEnclosed(v *visitor, enclosed *wire.Enclosed) error {
 	return d.handle(s, m, 0)
 }
 
-// judge lets a visitor with a key stay if it is a stranger. Anyone else is hung up on, and its next call will not go to the porter.
+// judge lets a visitor that has shown a key stay, if it is a stranger. A peer, a certified mirror or a sponsor is hung
+// up on, and its next call will not go to the porter.
 func (d *door) judge(v *visitor) error {
 	if party := d.exemptParty(v.remote); party != nil {
 		d.gate.Favour(party, v.session.allowance)

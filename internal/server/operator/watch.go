@@ -34,7 +34,7 @@ func (o *Operator) watchRoster() {
 	}
 }
 
-// goRound listens to one seat of another shard after another, until the operator stops.
+// goRound listens to the seats of another shard, one after another, until the operator stops.
 func (o *Operator) goRound(shard int, listen func(transport.Conn)) {
 	for seat := o.node.Seat(); o.ctx.Err() == nil; seat = (seat + 1) % int(o.verifier.Size()) {
 		o.visit(seat, shard, listen)
@@ -70,9 +70,9 @@ func (o *Operator) noteHeld(seat int, k *cert.CertifiedCheckpoint) {
 	}
 }
 
-// nodeStatus returns the node's account of itself, but calls it retired only once it may be stopped. It can be the only one to have the
-// certificate of its last checkpoint, and peers that are still in that epoch take it from no other key. Of five seats that have shown
-// that checkpoint or a later one, one is honest, and will hand it on.
+// nodeStatus returns the node's Status, but says "retired" only once the operator may be stopped. It can be the only
+// one with the certificate of its last checkpoint, and peers that are still in that epoch take it from no other key. So
+// it waits until five seats have shown that checkpoint or a later one. One of those is honest, and will hand it on.
 func (o *Operator) nodeStatus() wire.Status {
 	status := o.node.Status()
 	if status.State != wire.Retired {
@@ -105,9 +105,9 @@ func (o *Operator) visit(seat, shard int, listen func(transport.Conn)) {
 	transport.Redial(turn, func(ctx context.Context) (transport.Conn, error) { return o.dialAsStranger(ctx, seat, shard) }, listen)
 }
 
-// followShard shows the node a shard's checkpoints, until the connection ends. The node puts off a change of roster until those
-// prove that the shard has taken up the last, and retires when they prove that its own has gone on without its key. Each
-// goes to shown too, unverified.
+// followShard passes a shard's checkpoints to the node, until the connection ends, and each to shown too, unverified.
+// The node needs them for two things. It puts off a change of roster until every shard runs under the last one. And it
+// retires once its own shard has gone on without its key.
 func (o *Operator) followShard(conn transport.Conn, shard int, shown func(*cert.CertifiedCheckpoint)) {
 	conn.Send(&wire.Follow{})
 	for m, err := conn.Recv(); err == nil; m, err = conn.Recv() {

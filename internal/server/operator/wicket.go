@@ -13,7 +13,7 @@ type wicket struct {
 	waiting fair[any, chan struct{}]
 }
 
-// coresPerAnswerer gives questions one core in so many.
+// coresPerAnswerer says that questions may use one core in this many.
 const coresPerAnswerer = 4
 
 func newWicket(cores int) *wicket {

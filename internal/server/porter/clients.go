@@ -19,7 +19,8 @@ import (
 // pollEvery is how often a porter looks whether its operator has answered at the start, or has room for a request that found none.
 const pollEvery = 10 * time.Millisecond
 
-// serve takes the operator's calls until ctx ends. They wait in their socket until the relays would no longer refuse them as not ready.
+// serve accepts the calls that the operator hands over, until ctx ends. It leaves them waiting in their socket until
+// the relays are ready, or they would be refused.
 func (p *porter) serve(ctx context.Context, settings Settings, calls net.Listener) {
 	for ctx.Err() == nil && (p.writes.Operator() == nil || p.reads.Operator() == nil) {
 		time.Sleep(pollEvery)

@@ -47,7 +47,7 @@ type Settings struct {
 	Seed     [32]byte // of the operator's key, which clients expect in the handshake
 	Shard    front.Shard
 	Limits   admit.Limits
-	Clients  transport.Limits // but for the Pool
+	Clients  transport.Limits // all but its Pool
 }
 
 // A Briefing is what changes while a porter runs. It reads one several times a second, and answers each with the bytes that it has sent since the last.
@@ -130,7 +130,7 @@ func inherited(file uintptr) (*net.UnixConn, error) {
 	return unixConn(os.NewFile(file, "the operator's socket"))
 }
 
-// unixConn takes a file's place.
+// unixConn turns a file into a connection, and closes the file.
 func unixConn(file *os.File) (*net.UnixConn, error) {
 	defer file.Close()
 	conn, err := net.FileConn(file)

@@ -25,7 +25,7 @@ const (
 	hungAfter = 100
 )
 
-// A Process is one life of a porter. It is safe for concurrent use.
+// A Process is one run of a porter, as the operator sees it. It is safe for concurrent use.
 type Process struct {
 	// Uplinks bring its clients' requests. Whoever has started the porter must serve them, and must Kill it when one ends.
 	Uplinks []transport.Conn
@@ -35,7 +35,7 @@ type Process struct {
 	replied    atomic.Int64
 	unanswered atomic.Int64
 
-	handing sync.Mutex // A socket takes a second file while it is being handed over, and an operator has few to spare.
+	handing sync.Mutex // A socket takes a second file descriptor while it is being handed over, and an operator has few to spare.
 	calls   *net.UnixConn
 }
 

@@ -16,8 +16,8 @@ import (
 // Supported reports whether an operator can have a porter on this system.
 const Supported = true
 
-// nicer leaves each of a porter's threads a tenth of the weight of a vote's, and a third of that of the operator's checks. So a
-// backlog is worked off before more is taken in.
+// nicer is added to the porter's niceness. It leaves each of its threads a tenth of the weight of a vote's, and a third
+// of that of the operator's checks. So a backlog is worked off before more is taken in.
 const nicer = 10
 
 // lowerProcess lowers all the threads of a process that has a group to itself. If it is refused, votes are merely slower.
@@ -117,7 +117,8 @@ func (l callListener) Accept() (net.Conn, error) {
 	return call{socket.(*net.TCPConn), net.TCPAddrFromAddrPort(from)}, nil
 }
 
-// A call is from the address that the operator's listener has given, which the socket may no longer be able to tell.
+// A call is a connection that the operator has handed over. It keeps the caller's address as the operator saw it, since
+// the socket may no longer be able to tell.
 type call struct {
 	*net.TCPConn
 	from net.Addr

@@ -38,15 +38,15 @@ func New(shard front.Shard) *Relay {
 
 // A Relay passes on the writes of one shard.
 type Relay struct {
-	key   *record.PublicKey // of its warrant, or nil if it needs none
+	key   *record.PublicKey // the key in its warrant, or nil if it needs none
 	shard front.Shard
 
 	mu       sync.Mutex
 	uplink   transport.Conn // nil while there is none
-	operator *wire.Status   // its last word on that connection, or nil
+	operator *wire.Status   // the operator's last Status on that connection, or nil
 	numbered uint64         // the last number given to a caller or a request
 	callers  map[uint64]*Caller
-	requests map[uint64]*request   // that the operator has not taken
+	requests map[uint64]*request   // those that the operator has yet to take
 	shares   map[*admit.Source]int // their cost, for each source
 	cost     int                   // their cost in all
 }
@@ -73,7 +73,7 @@ type Caller struct {
 
 	// The rest is guarded by the Relay.
 	number     uint64 // 0 until something of it has been passed on
-	unanswered int    // of its writes that have been
+	unanswered int    // how many of its writes have been passed on and have no reply
 	gone       bool
 }
 
@@ -183,8 +183,9 @@ func (r *Relay) Operator() *wire.Status {
 	return r.operator
 }
 
-// Serve relays over a connection to the operator until that fails, or the operator turns out not to count this mirror among its own.
-// It would still answer pings then, as it does any stranger's, and hang up at the first write.
+// Serve relays over a connection to the operator until that fails. It also returns, with true, if the operator does not
+// count this mirror among its own. That has to be checked, since the operator would still answer pings, as it does any
+// stranger's, and hang up at the first write.
 func (r *Relay) Serve(ctx context.Context, uplink transport.Conn) (disowned bool) {
 	r.mu.Lock()
 	r.uplink = uplink

@@ -23,7 +23,7 @@ func compareAge(v *cert.Verifier, a, b *cert.CertifiedCheckpoint) int {
 	return cmp.Or(cmp.Compare(trust.RosterOf(v, a), trust.RosterOf(v, b)), cmp.Compare(a.Number, b.Number))
 }
 
-// compareEncodings gives an order that owes nothing to that of the sources.
+// compareEncodings orders two values by their bytes, so that the plan does not depend on the order of its sources.
 func compareEncodings[T codec.Value](a, b T) int {
 	return bytes.Compare(codec.Append(nil, a), codec.Append(nil, b))
 }
@@ -63,7 +63,8 @@ func newestLedger(v *cert.Verifier, shard int, dirs []disk.FS) (*ledger.Ledger, 
 		if err != nil {
 			continue
 		}
-		// Only the old pages show that a liar's base has its records in their true places, which go into the restart's page.
+		// A newcomer's ledger, begun from a base, is used only with the old pages. Nothing else shows that a liar's
+		// base has its records at their true offsets, and those go into the restart's page.
 		if k := l.Checkpoint(); k != nil && usable(v, k, shard) {
 			if l.Floor() == 0 {
 				return l, nil
@@ -92,8 +93,8 @@ func openCopy(dir disk.FS, v *cert.Verifier, shard int, others ...disk.FS) (*led
 	return l, nil
 }
 
-// withHistory takes a newcomer's ledger, which lacks its old pages. It returns a view of another that has those and has been brought to the
-// same checkpoint, or else the newcomer's own.
+// withHistory finds a whole ledger to use in place of a newcomer's, which lacks its old pages. It returns a view of
+// another that has those, brought to the same checkpoint, or else the newcomer's own.
 func withHistory(newcomer *ledger.Ledger, v *cert.Verifier, shard int, others []disk.FS) *ledger.Ledger {
 	k := newcomer.Checkpoint()
 	for _, other := range others {

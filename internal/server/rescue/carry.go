@@ -14,14 +14,15 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// This file chooses what a plan carries over: in each slot, the record with the best standing.
+// This file chooses what a plan carries over: in each slot, the record with the best proof.
 
-// A kind is what speaks for a record. Liars can bring about only the first three, which unproven.go admits.
+// A kind says what shows that a record may have been saved, from the weakest to the strongest. Liars can bring about
+// only the first three, which unproven.go admits.
 type kind int
 
 const (
 	paged kind = iota + 1 // It is in a page that no checkpoint vouches for.
-	// marked and endorsed are the word of a log that has no proofs.
+	// marked and endorsed rest on the word of one operator's log, from a release that stored no proofs.
 	marked
 	endorsed
 	// first means that nine have marked it first. No rival was then certified on the fast path in that epoch, but the executor may have taken one.
@@ -29,9 +30,10 @@ const (
 	settled // It has a certificate, or has won in the log.
 )
 
-// A standing orders rivals. The roster comes first, since a retired key can have anything proven under an earlier one.
+// A standing ranks the rivals for one slot. The roster is compared first, since a retired key can have anything proven
+// under an earlier one.
 type standing struct {
-	roster uint64 // under which it is proven, or 0
+	roster uint64 // the roster under which the record is proven, or 0
 	kind   kind
 	order  uint64 // the epoch of the firsts, or the number of copies that have the page
 }
@@ -68,10 +70,11 @@ func newCandidates(v *cert.Verifier, l *ledger.Ledger) *candidates {
 	}
 }
 
-// know takes a record that nothing speaks for, in case it is the version before a proven one.
+// know remembers a record that has no proof of its own, in case it is the version before a proven one.
 func (c *candidates) know(r *record.Record) { c.records[r.Digest()] = r }
 
-// add leaves the bills to the replay, since anybody can sign a sheet.
+// add makes a record a candidate. It ignores sheets of bills, which only the replay may add, since anybody can sign
+// one.
 func (c *candidates) add(r *record.Record, s standing, source string) {
 	if r.Slot().Name.Shard(c.v.Shards()) == c.shard && !bills.IsName(r.Name) {
 		c.know(r)
@@ -79,7 +82,7 @@ func (c *candidates) add(r *record.Record, s standing, source string) {
 	}
 }
 
-// raise reports whether the candidate is new, or has a better standing than it had.
+// raise adds a candidate, or improves its standing, and reports whether either has happened.
 func (c *candidates) raise(to candidate) bool {
 	held := c.all[to.Leaf]
 	if held == nil || to.compare(held.standing) > 0 {
@@ -92,7 +95,8 @@ func (c *candidates) raise(to candidate) bool {
 	return false
 }
 
-// addCertificates passes over those that do not verify: a liar must not be able to stop a plan. Plan.Omissions tells of them.
+// addCertificates makes candidates of some certified records. It passes over those that do not verify, since a liar
+// must not be able to stop a plan. Plan.Omissions tells of them.
 func (c *candidates) addCertificates(certificates []*cert.Certified, source string) {
 	for _, certified := range certificates {
 		q := quorumOf(certified)
@@ -123,8 +127,8 @@ func supersedes(v *cert.Verifier, k *cert.CertifiedCheckpoint, c *cert.Certified
 	return c.Certificate.Members[0].Header.Roster < trust.RosterOf(v, k)
 }
 
-// addEarlierVersions notes what each proven record shows of the one that it follows. An honest operator endorses a record, or marks
-// it first, only once the version before has won for good.
+// addEarlierVersions makes a candidate of the version before each proven record. An honest operator endorses a record,
+// or marks it first, only once the version before has won for good.
 func (c *candidates) addEarlierVersions() {
 	for _, later := range slices.Collect(maps.Values(c.all)) {
 		for r := c.records[later.Digest]; later.isProven() && r != nil && r.Version > 1; r = c.records[r.Prev] {
@@ -170,7 +174,7 @@ func (c *candidates) choose() (*choice, error) {
 	return ch, nil
 }
 
-// decide takes the candidates of the next slot, best first.
+// decide picks the record to carry over for one slot, from its candidates, which are sorted best first.
 func (c *candidates) decide(rivals []*candidate, ch *choice) error {
 	slot := rivals[0].Slot
 	if slot.Version <= c.ledger.Newest(slot.Name).Slot.Version {
@@ -194,7 +198,7 @@ func (c *candidates) decide(rivals []*candidate, ch *choice) error {
 		}
 	case c.records[rivals[0].Digest] == nil:
 		ch.giveUp(rivals[0], "a later version shows that it was saved, but no source has it")
-	case rivals[0].name == record.RosterName: // One that has a certificate has been followed.
+	case rivals[0].name == record.RosterName: // A change of roster that has a certificate has been followed already.
 		if slot.Version > c.v.Roster().Version() && rivals[0].isProven() {
 			ch.change = c.records[rivals[0].Digest]
 		}
@@ -226,7 +230,8 @@ func (c *candidates) newest(name record.NameHash, ch *choice) (*record.Record, e
 	return c.ledger.Record(name)
 }
 
-// mayFollow checks the owner's signature whatever the proof, so that not even a forged log can take a name from its owner.
+// mayFollow reports whether a candidate is valid after prev. It checks the owner's signature whatever the proof, so
+// that not even a forged log can take a name from its owner.
 func (c *candidates) mayFollow(rival *candidate, prev *record.Record) bool {
 	r := c.records[rival.Digest]
 	switch {

@@ -93,7 +93,7 @@ func (c *collector) take(certified *cert.Certified) {
 	if !c.learns(certified) && !c.isNews(certified) {
 		return
 	}
-	// The copy does not keep the whole message with it.
+	// Copy it, or it would keep the whole message in memory.
 	encoded, copied := codec.Append(nil, certified), new(cert.Certified)
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -13,12 +13,14 @@ import (
 // A change of roster may have been certified just as the disks were lost, so that no source has its certificate. The rescue then takes
 // its version, and must not undo it. So the rescue's own roster makes that change too.
 
-// errWonChange means that the log proves such a change, which the plan has yet to take.
+// errWonChange means that the log proves a change of roster which has no certificate, and which the plan has yet to
+// include.
 type errWonChange struct{ *record.Record }
 
 func (errWonChange) Error() string { return "a change of roster has won in the log" }
 
-// nextRoster returns that of the rescue, and the change that it makes for want of a certificate, if any.
+// nextRoster returns the roster that the rescue makes. It also returns the uncertified change that this includes, if
+// there is one.
 func nextRoster(v *cert.Verifier, from Sources) (*roster.Roster, *record.Record, error) {
 	before := v.Roster()
 	if from.Draft == nil || isFollowed(v, from.Draft) {

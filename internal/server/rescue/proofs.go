@@ -238,8 +238,8 @@ func (p *pool) addFirsts(c *candidates) {
 	type marks struct {
 		all    []wire.Firsts
 		seated [roster.MaxSeats]wire.Selection
-		from   *Survey              // the last that has added any
-		count  [roster.MaxSeats]int // of each seat's, from that one
+		from   *Survey              // the last survey that has added a report
+		count  [roster.MaxSeats]int // how many of each seat's reports that survey has added
 	}
 	marked := map[subject]*marks{}
 	for _, s := range p.surveys {

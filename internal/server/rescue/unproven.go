@@ -24,9 +24,9 @@ func mayLackProofs(v *cert.Verifier, version uint64) bool {
 	return r == nil || r.Rules.Revision < roster.Revision3
 }
 
-// addWords notes the records in some frames that may lack proofs, oldest first. In each slot the operator stands by the winner of its
-// executor, or else by what it has last endorsed on the fast path. It stands by nothing from before the roster of its checkpoint, since retired keys may
-// have misled it then.
+// addWords puts into a survey the records that some frames, oldest first, endorse or mark without proofs. In each slot
+// the operator names the winner of its executor, or else what it has last endorsed on the fast path. It names nothing
+// from before the roster of its checkpoint, since retired keys may have misled it then.
 func (s *Survey) addWords(v *cert.Verifier, frames []*signer.Frame) {
 	won, fastPath := map[record.Slot]*record.Record{}, map[record.Slot]*record.Record{}
 	for _, f := range frames {
@@ -60,7 +60,8 @@ func (s *Survey) missedRescue(v *cert.Verifier) bool {
 	return !slices.ContainsFunc(s.Changes, func(c *cert.Certified) bool { return sameChange(c, rescues[len(rescues)-1]) })
 }
 
-// addWords hears the surveys' records without proofs, if the base is from before proofs had to be stored.
+// addWords makes candidates of the surveys' records that have no proofs. It does so only if the plan's checkpoint is
+// from before proofs had to be stored.
 func (c *candidates) addWords(surveys []*Survey) {
 	for _, s := range surveys {
 		if !mayLackProofs(c.v, trust.RosterOf(c.v, c.ledger.Checkpoint())) || s.missedRescue(c.v) {
@@ -75,7 +76,8 @@ func (c *candidates) addWords(surveys []*Survey) {
 	}
 }
 
-// addUnproven leaves out what no owner could have written unaided. Anyone can sign for a marker.
+// addUnproven makes a candidate of a record with no proof, unless it is one that no owner could have written. Anyone
+// can sign for a marker, for example.
 func (c *candidates) addUnproven(r *record.Record, s standing, source string) {
 	if c.know(r); !frozen.IsMarker(r.Name) && c.frozen.Since(r) == 0 {
 		c.add(r, s, source)

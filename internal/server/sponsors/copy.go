@@ -22,11 +22,11 @@ import (
 
 var headFormat = disk.Format{Kind: "bills", Version: 1, Dispensable: true}
 
-// A head is the bills as of one checkpoint.
+// A head is the file that says how far the copy of the bills has got, as of one checkpoint.
 type head struct {
 	seat     int    // the operator's own
-	time     uint64 // that is agreed for the checkpoint, in milliseconds, or 0 if the operator has had none
-	versions uint64 // of the ledger's name for bills, which the volumes hold
+	time     uint64 // the checkpoint's agreed time, in milliseconds, or 0 if the operator has had none
+	versions uint64 // how many versions of the bills' name the volumes hold
 	open     bills.Sheet
 }
 
@@ -43,7 +43,7 @@ func (h head) toTheHour() []byte {
 	return codec.Append(nil, &h)
 }
 
-// A volume is the data of up to volumeSize consecutive versions.
+// A volume is one file of the copy: the data of up to volumeSize consecutive versions of the bills' name.
 type volume [][]byte
 
 const volumeSize = 256
@@ -56,17 +56,17 @@ func (v *volume) Code(c *codec.Codec) {
 	codec.List(c, (*[][]byte)(v), volumeSize, func(data *[]byte, c *codec.Codec) { c.Bytes(data, record.MaxData) })
 }
 
-// A Source is where an operator has the bills.
+// A Source is where a running operator has the bills.
 type Source struct {
 	Seat     int
-	Name     string // of its shard's bills
+	Name     string // the name under which the ledger has the shard's bills
 	Ledger   *ledger.Ledger
-	Snapshot *wire.Snapshot // its newest, or nil
+	Snapshot *wire.Snapshot // the operator's newest checkpoint and state, or nil
 }
 
 // CopyBills brings the copy up to a snapshot, unless the ledger has gone on from that. The next call then does.
 func (k *Keeper) CopyBills(from Source) error {
-	if k.copied == nil { // A head from the start tells a rollback guard that is behind from one of an earlier release.
+	if k.copied == nil { // Write a head at once. Without one, a directory that is merely behind would look like an earlier release's.
 		first := &head{seat: from.Seat}
 		found, err := headFormat.Read(k.dir, new(head))
 		if errors.Is(err, disk.ErrDamaged) || err == nil && !found {
@@ -105,7 +105,7 @@ func unlessNotReady(err error) error {
 	return err
 }
 
-// copyVolumes goes on from so many versions to so many. A run begins at 0, and so looks at every volume once.
+// copyVolumes extends the copy from copied versions to wanted. Each run begins at 0, and so checks every volume once.
 func (k *Keeper) copyVolumes(l *ledger.Ledger, name record.NameHash, copied, wanted uint64) (err error) {
 	for copied < wanted && err == nil {
 		copied = min((copied/volumeSize+1)*volumeSize, wanted)

@@ -53,7 +53,8 @@ func (d *day) raiseTo(other *day) {
 
 var quotasFormat = disk.Format{Kind: "quotas", Version: 2, Alike: 1, Dispensable: true}
 
-// A quotasFile is written before the day's, so it has the totals that a crash may have kept from that.
+// A quotasFile is an earlier release's file of quotas. It was written before the day's file, so it may have totals that
+// a crash kept from that one.
 type quotasFile struct {
 	Saved
 	tabs   []tab
@@ -62,7 +63,7 @@ type quotasFile struct {
 	first  bool // the day has no file without it
 }
 
-// A tab says whose envelopes were in a bundle of the seat's.
+// A tab is an earlier release's note of whose envelopes were in one of the seat's bundles.
 type tab struct {
 	key     wire.BundleKey
 	charges []charge

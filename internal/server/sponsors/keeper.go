@@ -15,13 +15,13 @@ var savedFormat = disk.Format{Kind: "sponsors", Version: 1, Dispensable: true}
 
 // Saved is what an operator knows of its sponsors from one run to the next.
 type Saved struct {
-	List  List // that was last in force
+	List  List // the list that was last in force
 	Books admission.Books
 	// Names has the last name of each key that was ever listed, since a sponsor is billed after it has been dropped.
 	Names map[record.PublicKey]string
 }
 
-// Code is the layout of the file.
+// Code reads or writes the layout of the file.
 func (s *Saved) Code(c *codec.Codec) {
 	s.List.code(c)
 	c.Uint64(&s.Books.Filled)
@@ -61,8 +61,8 @@ func Load(dir disk.FS) (*Saved, error) {
 type Keeper struct {
 	dir    disk.FS
 	names  map[record.PublicKey]string
-	saved  *Saved // nil until it has
-	copied *head  // likewise
+	saved  *Saved // what it has last stored, or nil
+	copied *head  // the head that it has last written, or nil
 }
 
 // NewKeeper returns a Keeper that writes to a directory, and goes on from what was loaded there.
@@ -87,7 +87,7 @@ func (k *Keeper) StoreQuotas(list List, books admission.Books) error {
 	return err
 }
 
-// differs reports whether more has happened to the quotas than that time has filled them, which a restart works out
+// differs reports whether the quotas have changed by more than being refilled with time, which a restart works out
 // again.
 func differs(was, now *Saved) bool {
 	onlyFilled := func(was, now admission.Account) bool {

@@ -1,5 +1,6 @@
-// Package sponsors has whom an operator gives its seat's allowance to, stores their quotas, and makes statements.
-// The executor does the counting, in package bills. See docs/sponsors.md and journal/sponsors.md.
+// Package sponsors holds the list of the parties to whom an operator gives parts of its seat's allowance. It stores
+// their quotas, and makes the statements by which they are billed. The executor does the counting, in package bills.
+// See docs/sponsors.md and journal/sponsors.md.
 package sponsors
 
 import (
@@ -37,7 +38,7 @@ func (l List) Equal(other List) bool {
 	return l.Capped == other.Capped && l.PublicPerDay == other.PublicPerDay && slices.Equal(l.Sponsors, other.Sponsors)
 }
 
-// Quotas returns the list as the admission controller takes it.
+// Quotas converts the list to the quotas that the admission controller enforces.
 func (l List) Quotas() (quotas []admission.Quota) {
 	for _, s := range l.Sponsors {
 		quotas = append(quotas, admission.Quota{Sponsor: admission.Sponsor(s.Key), PerDay: s.ClaimsPerDay})

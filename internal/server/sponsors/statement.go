@@ -59,7 +59,7 @@ func (t totals) add(l Line) {
 // ErrIncomplete means that a rollback guard's copy of the bills has a hole.
 var ErrIncomplete = errors.New("the copy of the bills is damaged; restart the operator, which makes it again")
 
-// ReadStatement reads one from a rollback guard, to which its operator may be writing.
+// ReadStatement reads a statement from an operator's rollback guard, to which the operator may be writing.
 func ReadStatement(dir disk.FS, q Query) (s Statement, err error) {
 	sums := totals{}
 	var h head
@@ -80,7 +80,7 @@ func ReadStatement(dir disk.FS, q Query) (s Statement, err error) {
 		s.Behind, err = s.Until.Before(q.To), q.addBills(dir, &h, sums)
 	case has(dir, savedFormat):
 		err = ErrIncomplete
-	default: // Only an earlier release has run with this keep, or none has.
+	default: // Only an earlier release has run with this directory, or none has.
 		s.Behind = !has(dir, quotasFormat)
 	}
 	if err == nil && q.Seat == h.seat {
