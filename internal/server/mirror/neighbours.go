@@ -71,8 +71,8 @@ func (m *standalone) chooseNeighbours(ctx context.Context, f *follower) {
 		found, listed := m.recentSurvey(ctx, gap/2)
 		found = slices.DeleteFunc(found, func(n *neighbour) bool {
 			// Pass a neighbour over if this mirror is listed and has the lower key, since others will then choose this
-			// one. Also pass over one that is shunned, or far, unless it is the present upstream, which a busy link can
-			// make seem far.
+			// one. Pass over one that is shunned too, and a far one unless it is the present upstream, which a busy
+			// link can make seem far.
 			return listed && compareKeys(n.key, m.key) > 0 || time.Now().Before(shunned[n.addr].until) || !n.near && !n.is(current)
 		})
 		var next *neighbour

@@ -11,7 +11,8 @@ import (
 	"github.com/ark-registry/ark/internal/store/disk"
 )
 
-// archivedFile is an empty file in a directory whose archive is in use. Until then, whatever the archive holds is only a seed.
+// archivedFile is an empty file that marks a directory whose archive is in use. Until it exists, the archive's files
+// are only seeds: pages that may save a download, and that are checked before they are used.
 const archivedFile = "ledger-archived"
 
 // ErrArchived means that a ledger was opened without the directory that has its old segments.
@@ -40,13 +41,13 @@ func WithArchive(near, far disk.FS) (disk.FS, error) {
 	}
 	farNames, err := far.List()
 	for _, name := range farNames {
-		_, isNear := slices.BinarySearch(names, name) // A crash has come in a move if both have it.
+		_, isNear := slices.BinarySearch(names, name) // If both disks have it, a crash has interrupted its move.
 		a.isFar[name] = !isNear && isArchivable(name)
 	}
 	return a, err
 }
 
-// isArchivable reports whether a file is one of pages, or was until it was set aside.
+// isArchivable reports whether a file holds pages, or did until it was set aside as damaged.
 func isArchivable(name string) bool { return startOfFile(disk.OriginalName(name)) >= 0 }
 
 // startOfFile returns the position at which a file of pages begins, or -1 for any other file.
@@ -58,7 +59,7 @@ func startOfFile(name string) int64 {
 }
 
 // admit begins to use the archive, unless there is none or that has been done. Its files from before a position become
-// seeds, in place of any with the same names. Nothing would check the later ones, so they are set aside.
+// seeds, in place of any with the same names. Its later files are set aside, since nothing would check them.
 func (a *archive) admit(position int64) error {
 	if a == nil || a.inUse {
 		return nil
@@ -110,7 +111,8 @@ func (a *archive) OpenToRead(name string) (disk.File, error) {
 
 func (a *archive) Room() int64 { return disk.Room(a.FS) }
 
-// List leaves out archivedFile, which so shows only to whoever lacks the archive. It does not touch the second disk.
+// List returns the files of both disks, without touching the second. It leaves out archivedFile, so only a program that
+// opens the directory without its archive sees that file, and is warned by it.
 func (a *archive) List() ([]string, error) {
 	a.mu.RLock()
 	defer a.mu.RUnlock()
@@ -124,7 +126,8 @@ func (a *archive) List() ([]string, error) {
 	return slices.DeleteFunc(slices.Compact(names), func(name string) bool { return name == archivedFile }), err
 }
 
-// Rename leaves a file on its disk. The near disk may then have another of the new name, which it is for the caller to remove.
+// Rename renames a file on whichever disk it is. If that is the archive, the first disk may then have another file of
+// the new name, which the caller must remove.
 func (a *archive) Rename(from, to string) error {
 	a.mu.RLock()
 	dir := a.dirOf(from)

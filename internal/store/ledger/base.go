@@ -14,11 +14,13 @@ import (
 	"github.com/ark-registry/ark/internal/store/tree"
 )
 
-// A base is the log up to some page, its cut, without the rows that later rows before the cut have replaced. It can
-// stand in for those pages wherever only the names' newest records matter, and so for all that a vote needs.
+// A base is a compacted copy of the log up to some page, its cut. It leaves out the rows that later rows before the cut
+// have replaced. It can stand in for those pages wherever only the names' newest records matter, and so for all that a
+// vote needs.
 //
 // It is stored as a log of its own, so that its pages are proven, fetched and resumed as the ledger's are. They hold
-// the rows in their first order, and then a guide. A row with no record gives the offset of the next in the ledger.
+// the rows in their original order, and then a guide. Where rows are left out, a row with no record gives the ledger's
+// offset of the next.
 type base struct {
 	wire.Base
 	fs    disk.FS
@@ -28,7 +30,8 @@ type base struct {
 
 const (
 	baseFiles = "ledger-base-"
-	// inBase is added to the number of a base's page in the mark of an image that was written on the way through it.
+	// inBase marks an image of the tree that was written while a base was being read. It is added to the page number in
+	// the image's mark, which then counts the base's pages.
 	inBase = 1 << 63
 )
 
@@ -81,7 +84,8 @@ func removeBases(fs disk.FS, but ...*base) {
 	}
 }
 
-// openBase opens the pages that the directory has of a base, which may be none. It takes the tables' word for so many.
+// openBase opens the pages that the directory has of a base, which may be none. It trusts the tables for the first skip
+// pages, and does not read their headers.
 func (l *Ledger) openBase(of wire.Base, skip uint64) (*base, error) {
 	b := &base{Base: of, fs: dirOfBase(l.fs, of.Cut)}
 	halt := func(cause error) { l.halt(b.spoil(cause)) }
@@ -93,7 +97,8 @@ func (l *Ledger) openBase(of wire.Base, skip uint64) (*base, error) {
 	return b, nil
 }
 
-// storedBase opens the newest complete base among some files, or returns nil. It does not show that this is of the log.
+// storedBase opens the newest complete base among some files, or returns nil. The caller must still check that it
+// belongs to this ledger's log.
 func (l *Ledger) storedBase(names []string) *base {
 	for _, name := range slices.Backward(names) {
 		var cut uint64
@@ -105,7 +110,7 @@ func (l *Ledger) storedBase(names []string) *base {
 			continue
 		}
 		var skip uint64
-		if l.tended { // A stranger's tables are not believed.
+		if l.tended { // Tables are believed only in a server's own directory.
 			skip = head.Pages
 		}
 		if b, err := l.openBase(head, skip); err == nil && b.isComplete() {
@@ -117,7 +122,7 @@ func (l *Ledger) storedBase(names []string) *base {
 	return nil
 }
 
-// proofOf returns what a base's own pages are verified against.
+// proofOf returns a checkpoint with a base's number of pages and their root, against which its pages are verified.
 func proofOf(b wire.Base) *cert.Checkpoint { return &cert.Checkpoint{Pages: b.Pages, LogRoot: b.Root} }
 
 func (b *base) isComplete() bool {
@@ -132,7 +137,8 @@ func (b *base) seal() error {
 	return baseHead.Write(b.fs, &b.Base)
 }
 
-// spoil sees to it that no later start relies on a base that has failed, and returns the error for whoever needed it.
+// spoil marks a base that has failed a check, so that no later start relies on it. It returns the error for whoever
+// needed the base.
 func (b *base) spoil(cause error) error {
 	b.log.spoil(0)
 	_ = b.fs.Remove(baseHead.Kind) // It may be gone already.
@@ -152,7 +158,7 @@ func (b *base) cut() tree.Mark {
 	return tree.Mark{Pages: b.Cut, Root: b.CutRoot, Place: placeAt(b.End, 0)}
 }
 
-// pageOf returns a page of the base before which it has no row from an offset of the ledger on.
+// pageOf returns the base's page from which to read, to get all its rows from an offset of the ledger on.
 func (b *base) pageOf(offset int64) uint64 {
 	if offset == 0 {
 		return 0
@@ -184,12 +190,13 @@ func eachKeptRow(rows []byte, _ int64, visit func(row, place) error) error {
 	return nil
 }
 
-// bases are those that a ledger has. Each may be nil. They are replaced only under the ledger's writing.
+// bases holds the bases that a ledger has. Each may be nil. They are replaced only under Ledger.writing.
 type bases struct {
 	newest atomic.Pointer[base]
-	// earlier is the one before, which a newcomer may still be fetching. It goes when the work on the next begins.
+	// earlier is the base before the newest, which a newcomer may still be fetching. It is removed when the work on the
+	// next begins.
 	earlier atomic.Pointer[base]
-	// coming is the one that the ledger is fetching. It has no others meanwhile.
+	// coming is the base that the ledger is fetching. It has no others meanwhile.
 	coming atomic.Pointer[base]
 }
 

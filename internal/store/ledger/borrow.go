@@ -14,16 +14,18 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// A bad sector takes the hashes of small pages along with their rows. The ledger then cannot number the pages beyond it, nor prove
-// any. If that has happened to every ledger, nobody has a proof to give. But all files are the same, so a peer can still show what
-// it has at the same position. Those bytes prove nothing until, with the ledger's own, they give the root that is certified.
+// This file mends a ledger whose page headers are lost. A bad sector takes the hashes of small pages along with their
+// rows. The ledger then cannot number the pages beyond it, nor prove any, and if that has happened to every ledger,
+// nobody has a proof to give. But all ledgers' files are the same, so a peer can still show its bytes at the same
+// position. Those are believed only once, with the ledger's own, they give the certified root.
 
 const (
 	// excerptBytes has room for any page and its header.
 	excerptBytes = 2 * MaxPage
 	// maxBorrowed bounds the bytes that are held before they are known to be true.
 	maxBorrowed = 16 << 20
-	// maxDrafts allows for six places in which two files have different sound pages. A liar could offer any number.
+	// maxDrafts bounds the combinations of pages that a search tries. It allows for six places in which the two files
+	// have different sound pages. A liar could offer any number.
 	maxDrafts = 1 << 6
 )
 
@@ -47,11 +49,12 @@ func (l *Ledger) Adrift() bool {
 	return k != nil && !l.log.holds(&k.Checkpoint)
 }
 
-// Borrow mends a ledger that is Adrift from another's file, which may be damaged elsewhere, or a liar's. It changes nothing unless
-// the two files together have all the true pages. It fails only if the disk does.
+// Borrow mends a ledger that is Adrift from another's file, which may be damaged elsewhere, or a liar's. It changes
+// nothing unless the two files together have all the true pages. It fails only if the disk does.
 //
-// A page that was written to another's place matches its header, and only the other file can show that there is anything to doubt. A
-// true ledger has no page twice, so Borrow first doubts just the pages that this one repeats. If that fails, it compares them all.
+// A page that the disk wrote to the wrong place matches its header, so only the other file can show that it is wrong. A
+// true ledger has no page twice, so Borrow first compares just the pages that this one repeats. If that fails, it
+// compares them all.
 func (l *Ledger) Borrow(ctx context.Context, from Excerpts) error {
 	k := l.current.Load().stored
 	if k == nil || l.log.holds(&k.Checkpoint) {
@@ -105,15 +108,15 @@ type search struct {
 	log        *log
 	sound      uint64 // the pages before this one have been checked against their headers already
 	own, other pageReader
-	doubted    func(hash record.Digest) bool // whether to look at the other file, although the own has such a page
-	held       int                           // bytes of the other file
+	doubted    func(hash record.Digest) bool // says whether to look at the other file too, although this one has a sound page with that hash
+	held       int                           // how many bytes of the other file it holds
 }
 
-// A draft is one way to choose the pages so far.
+// A draft is one choice, between the two files, for each of the pages so far.
 type draft struct {
 	hashes   peaks
 	offset   int64 // of the next page
-	borrowed *loan // the last
+	borrowed *loan // the last page that it has taken from the other file
 }
 
 // A loan is a page from the other file. Drafts share those that they took before they parted.
@@ -186,7 +189,7 @@ func (d draft) with(i uint64, o option) draft {
 type pageReader struct {
 	read    Excerpts
 	excerpt []byte
-	start   int64 // the position of that
+	start   int64 // the position of the bytes that it holds
 }
 
 // page returns the page whose header is at a position, if it matches that header.
@@ -217,7 +220,8 @@ func (r *pageReader) bytes(at, count int64) []byte {
 	return nil
 }
 
-// peaks are the roots of the largest complete subtrees over some pages, from the left. They are all that the root needs.
+// peaks are the roots of the largest complete subtrees over some pages, from the left. They are enough to work out the
+// root, and to add further pages.
 type peaks []record.Digest
 
 // add takes the hash of page i, which must be the next.

@@ -10,14 +10,17 @@ import (
 
 // This file is how a tree of names is made from the images and the pages: at a start, after a long catch-up, and after damage.
 
-// A builder has a tree that no reader can see, since its root has not been compared with a certified one.
+// A builder holds a tree of names that is being built. No reader sees it until its root has been compared with a
+// certified one.
 type builder struct {
 	tree  *tree.Tree
 	first uint64    // the first page that it has read; images stand in for those before
 	at    tree.Mark // how far it has got
-	// inherited says that it began with images from the disk. No root covers the places in those: see doubt.
+	// inherited says that the tree began from images on the disk. No root covers the records' places in those, so they
+	// may be wrong: see doubt.
 	inherited bool
-	// via is the base that it reads in place of the first pages, or nil. No root covers the places in that either.
+	// via is the base that is read in place of the first pages, or nil. No root covers the records' places in that
+	// either.
 	via *base
 }
 
@@ -28,11 +31,12 @@ func (g *log) mark(pages uint64) tree.Mark {
 	return tree.Mark{Pages: pages, Root: g.rootWith(pages, nil), Place: placeAt(g.start(pages), 0)}
 }
 
-// passes reports whether the log passes through a mark by page end, which it must have.
+// passes reports whether a mark is of this log, at or before page end. The log must have that many pages.
 func (g *log) passes(m tree.Mark, end uint64) bool { return m.Pages <= end && g.mark(m.Pages) == m }
 
-// shortcut returns the base through which a tree may get to page end, or nil. A stranger's base could have false
-// places, so a ledger that is no server's takes one only if it lacks the pages.
+// shortcut returns a base that may be read in place of the first pages, on the way to page end, or nil. A base in
+// somebody else's directory could have false places, so a ledger that no server runs uses one only if it lacks the
+// pages.
 func (l *Ledger) shortcut(end uint64) *base {
 	b := l.bases.newest.Load()
 	if b == nil || !l.log.passes(b.cut(), end) || l.log.floor.Load() == 0 && (!l.tended || b.isSpoilt()) {
@@ -41,9 +45,11 @@ func (l *Ledger) shortcut(end uint64) *base {
 	return b
 }
 
-// inherit returns a builder with the images that are of the ledger's own pages, and of no more than end, or of a base.
+// inherit returns a builder that starts from the images on the disk. It takes those that are of the ledger's own pages,
+// up to end, or of the base.
 func (l *Ledger) inherit(end uint64, via *base) *builder {
-	// An entry is smaller than its row. A stranger's directory could otherwise ask for any amount of memory, with sparse files.
+	// Bound the images by the size of the pages, since an entry is smaller than its row. Somebody else's directory
+	// could otherwise ask for any amount of memory, with sparse files.
 	var room atomic.Int64
 	if room.Store(l.log.start(end) - l.log.start(min(end, l.log.cut())) + MaxPage); via != nil {
 		room.Add(via.log.start(via.log.len()))
@@ -114,10 +120,12 @@ func (b *builder) close() {
 	}
 }
 
-// build returns the tree of the first end pages, which are those of k. Without k nothing could vouch for an image, so it then uses only
-// the pages. If a page is damaged, it leaves what it has done in l.ahead. The caller holds imaging.
+// build returns the tree of the first end pages, which are those of checkpoint k. If k is nil nothing could vouch for
+// an image, so it uses only the pages. If a page is damaged, it leaves what it has done in l.ahead. The caller holds
+// imaging.
 //
-// Each try that the images spoil leads to one that relies on less: on no outline, on the sound images, on none but new ones, and on no disk at all.
+// If the images give a wrong tree, it tries again and relies on less each time: first without outlines, then with only
+// the sound images, then with only new ones, and at last in memory alone.
 func (l *Ledger) build(end uint64, k *cert.CertifiedCheckpoint) (*builder, error) {
 	const allImages, soundImages, newImages, noImages = 0, 1, 2, 3
 	try := allImages
@@ -174,7 +182,7 @@ func (l *Ledger) build(end uint64, k *cert.CertifiedCheckpoint) (*builder, error
 	}
 }
 
-// aimAhead sees to it that l.ahead is on its way to page end, or through a base that is still coming.
+// aimAhead makes sure that l.ahead is a builder on its way to page end, or through a base that is still being fetched.
 func (l *Ledger) aimAhead(end uint64, via *base) {
 	switch b := l.ahead; {
 	case b == nil:
@@ -203,8 +211,8 @@ func (l *Ledger) install(b *builder, k *cert.CertifiedCheckpoint) {
 	})
 }
 
-// far reports whether a new tree gets from page first to page end sooner than the present one does. Since the ledger then at least
-// doubles, the two together take at most one and a half times the memory of the new one.
+// far reports whether building a new tree reaches page end sooner than moving the present one on from page first. The
+// ledger then at least doubles, so the two trees together take at most one and a half times the memory of the new one.
 func (l *Ledger) far(first, end uint64) bool {
 	return end > first && l.log.start(end)-l.log.start(first) > max(l.maxStep, l.log.start(first))
 }

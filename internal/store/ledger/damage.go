@@ -22,7 +22,7 @@ func (g *log) setDamaged(pages []uint64) {
 	g.damageChanged = make(chan struct{})
 }
 
-// nextChange returns a channel that is closed when that list next changes.
+// nextChange returns a channel that is closed when the list of damaged pages next changes.
 func (g *log) nextChange() <-chan struct{} {
 	g.mu.RLock()
 	defer g.mu.RUnlock()
@@ -117,8 +117,8 @@ func (g *log) fits(i uint64, p page) bool {
 	return length == len(p.rows) && hash == p.hash
 }
 
-// mend puts the first of some pages, which fits, in place of the damaged page i. The rest go in with it for as long as they are
-// damaged too and fit, since every write is synced while the ledger's checkpoints wait.
+// mend writes the first of some pages over the damaged page i, which it must fit. The following pages are written with
+// it, for as long as they are damaged too and fit. That saves syncs, for each of which the ledger's checkpoints wait.
 func (g *log) mend(i uint64, pages ...page) error {
 	end := i + 1
 	for end < i+uint64(len(pages)) && g.lacks(end) == end && g.fits(end, pages[end-i]) {

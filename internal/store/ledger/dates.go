@@ -9,8 +9,8 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// PagesOf returns the number of the page of each version that History would. Such a page, with its proof from Pages,
-// shows the version's date to anyone.
+// PagesOf returns the number of the page that holds each version which History would return. Such a page, with its
+// proof from Pages, shows the version's date to anyone.
 func (l *Ledger) PagesOf(from record.Slot, limit int) (pages []uint64, _ error) {
 	_, places, err := l.history(from, limit)
 	for _, at := range places {

@@ -2,9 +2,9 @@ package ledger
 
 import "context"
 
-// Guard returns what serve does, unless Newest finds that one of the ledgers can give no safe answer. Whoever asked could only guess, and so
-// is never answered, and serve may never return. Guard then cancels serve's context and returns the cause at once, so that the process can
-// report it and end. Nothing that is left undone matters more than after a crash.
+// Guard runs serve, and returns its error. But if one of the ledgers is so damaged that Newest can give no safe answer,
+// that call never returns, and so serve may not either. Guard then cancels serve's context and returns the cause at
+// once, so that the process can report it and end. What is left undone is no worse than after a crash.
 func Guard(ctx context.Context, serve func(context.Context) error, ledgers ...*Ledger) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -16,7 +16,7 @@ func Guard(ctx context.Context, serve func(context.Context) error, ledgers ...*L
 	return <-ended
 }
 
-// halt never returns.
+// halt reports a cause to the Guard, and never returns.
 func (l *Ledger) halt(cause error) {
 	ended := l.guard.Load()
 	if ended == nil {

@@ -9,14 +9,14 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// A guide is the last pages of a base, joined. It has three lists, in which every number is big-endian.
+// A guide is the index of a base, which fills its last pages. It has three lists, in which every number is big-endian.
 type guide struct {
 	// segments has the end and the root of each segment that is sealed before the cut.
 	segments []byte
 	// rest has the length and the hash of each later page before the cut. With those two lists, a log can go on from there.
 	rest []byte
-	// blocks says where the base's rows are. Each has a row's offset in the ledger, and then the page, the start, the
-	// length and the CRC-32C of a run of rows that begins with that one.
+	// blocks says where the base's rows are. Each entry has the ledger's offset of a row, and then the page, the start,
+	// the length and the CRC-32C of the run of rows that begins with it.
 	blocks []byte
 }
 
@@ -68,7 +68,7 @@ func (b *base) loadGuide() error {
 	return nil
 }
 
-// index returns that of a log which ends at the cut.
+// index returns the index of a log that ends at the base's cut.
 func (g *guide) index() *index {
 	x := &index{open: heldTable{starts: []int64{0}}}
 	for list := g.segments; len(list) > 0; list = list[segmentEntry:] {

@@ -13,7 +13,8 @@ import (
 const headFile = "ledger-checkpoint"
 
 var (
-	// Version 3 keeps earlier releases out, since they would take the first file of pages for the whole ledger.
+	// The head's version is 3 so that earlier releases refuse the directory. They would take the first file of pages
+	// for the whole ledger.
 	headFormat  = disk.Format{Kind: headFile, Version: 3, Alike: 2, MaxSize: 1 << 20}
 	spareFormat = disk.Format{Kind: "ledger-spare", Version: 1, MaxSize: headFormat.MaxSize}
 )
@@ -35,10 +36,10 @@ type heads struct {
 	checkpoint *cert.CertifiedCheckpoint // nil if neither is sound
 	damage     error                     // says why, if there was one
 	hasSpare   bool
-	damaged    []string // the names of the files
+	damaged    []string // the names of the damaged files
 }
 
-// readHeads takes the checkpoint from the spare only if the head is damaged or missing.
+// readHeads reads the stored checkpoint. It uses the spare copy only if the head is damaged or missing.
 func readHeads(fs disk.FS, v *cert.Verifier) (found heads, _ error) {
 	var sound *head
 	for _, format := range []disk.Format{spareFormat, headFormat} {

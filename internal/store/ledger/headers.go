@@ -9,8 +9,8 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// smallPage is the size below which it is quicker to read through a page than to make a call for the header after it.
-// Each checkpoint begins a page, so a ledger that has grown slowly has many small ones.
+// smallPage is the size below which it is quicker to read through a page than to make another system call for the next
+// header. Each checkpoint begins a page, so a ledger that has grown slowly has many small ones.
 const smallPage = 8 << 10
 
 var (
@@ -18,8 +18,8 @@ var (
 	errSenseless = errors.New("no page has such a header")
 )
 
-// readHeaders adds the pages that follow the last one in the file, as far as their headers make sense. It skips the
-// segments that have one of some tables.
+// readHeaders adds the pages that follow the last known one in the file, as far as their headers make sense. It does
+// not read a segment for which one of the given tables exists.
 func (g *log) readHeaders(tables map[uint64]*sealed) error {
 	g.cutShort = false
 	for headers := g.headers(); ; {

@@ -14,7 +14,8 @@ import (
 
 var errMisplaced = fmt.Errorf("%w: it has a record in the wrong place", tree.ErrDamaged)
 
-// healing calls do until that does not fail for a damaged image. The caller holds no lock.
+// healing calls do. If that fails because an image is damaged, it rebuilds the tree and calls do again. The caller
+// holds no lock.
 func (l *Ledger) healing(do func() error) error {
 	for {
 		cause := do()
@@ -82,8 +83,9 @@ func (l *Ledger) heal(cause error) (page uint64, _ error) {
 	return 0, nil
 }
 
-// doubt reports whether the tree has a wrong place for e, so that it must be built from the pages alone. The root covers everything else
-// in an entry, and an image's checksum finds any accident. But whoever forges an image can make its checksum right. The caller holds writing.
+// doubt reports whether the tree has a wrong place for e's record, so that it must be built again from the pages alone.
+// The root covers everything else in an entry, and an image's checksum finds any accident. But whoever forges an image
+// can make its checksum right. The caller holds writing.
 func (l *Ledger) doubt(e *tree.Entry) bool {
 	l.misled = l.misled || l.inherited && e.Place != 0 && l.log.misplaces(e)
 	return l.misled

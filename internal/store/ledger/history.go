@@ -11,15 +11,16 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// This file is how a ledger that stands on a base gets the pages before it. It copies one segment at a time, from the
-// newest down, so that it always holds all the pages from one on: its floor.
+// This file is how a ledger that began from a base gets the old pages. It copies one segment at a time, from the newest
+// down, so that it always holds all the pages from one on. That page is its floor.
 
 // ErrNoHistory means that the ledger has begun from a base, and has yet to copy the old pages that are wanted.
 var ErrNoHistory = errors.New("the ledger has yet to copy its history")
 
 var errHistoryNotReady = fmt.Errorf("%w: %w", ErrNotReady, ErrNoHistory)
 
-// historyFile is a segment that counts for nothing until it is renamed. It lies in the archive, if there is one.
+// historyFile is the segment that is being copied. It counts for nothing until it is renamed, and lies in the archive
+// if there is one.
 const historyFile = "ledger-history"
 
 // Size returns how many bytes the log's pages have, and how many of those the ledger has yet to copy or to mend.
@@ -32,7 +33,8 @@ func (l *Ledger) Size() (bytes, lacking int64) {
 // Floor returns how many of the log's first pages the ledger has yet to copy.
 func (l *Ledger) Floor() uint64 { return l.log.floor.Load() }
 
-// A Fetch gives a sink the pages that it lacks of a log. Only the number and the root of those pages are set in proof.
+// A Fetch downloads the pages that a sink lacks. They are verified against proof, in which only the number of pages and
+// their root are set.
 type Fetch func(proof *cert.Checkpoint, into Sink) error
 
 // CopyHistory adds the newest segment that the ledger lacks, and reports whether it did. It fetches the pages, unless
@@ -120,8 +122,8 @@ func (c *historyCopy) start() int64 {
 	return position(c.offset, c.first-1)
 }
 
-// readSeed reports whether the directory has the true pages already. They must begin a file, since one that held
-// older segments too might have to be replaced for the sake of those.
+// readSeed reports whether the directory has the true pages already, as it does if an administrator has copied them in.
+// They must begin a file, since a file that held older segments too might have to be replaced for the sake of those.
 func (c *historyCopy) readSeed(pause func() error) (bool, error) {
 	if !c.log.file.hasFileAt(c.start()) || c.first == 0 && logFormat.CheckFile(logFile, c.log.file) != nil {
 		return false, nil
@@ -153,7 +155,8 @@ func (c *historyCopy) isTrue() bool {
 	return subtrees(c.table.hashes.subtree).root(0, floor-c.first) == subtrees(g.subtree).root(c.first, floor)
 }
 
-// lowerFloor has the log use a complete copy. A crash before the floor is stored leaves the copy as a seed.
+// lowerFloor adds a segment that has been copied to the log. If a crash comes before the new floor is stored, the next
+// start finds the copy as a seed.
 func (l *Ledger) lowerFloor(c *historyCopy, seeded bool) error {
 	l.writing.Lock()
 	defer l.writing.Unlock()

@@ -15,14 +15,15 @@ import (
 // holds only one root for each sealed segment, and the table of the open one. The other tables are files. Each follows
 // from its segment's headers, so it may be lost or damaged at any moment.
 
-// mostMappedTables is well within the mappings that Linux allows a process, even one with many shards.
+// mostMappedTables bounds the tables that are mapped into memory. It is well within the mappings that Linux allows a
+// process, even one with many shards.
 const mostMappedTables = 256
 
-// An index is guarded by its log's mu.
+// An index has the offset and hash of each page of a log. It is guarded by the log's mu.
 type index struct {
 	sealed []*sealed
 	roots  levels    // the tree over the sealed segments
-	open   heldTable // never full
+	open   heldTable // the table of the segment that is still growing; never full
 }
 
 func newTableShelf(fs disk.FS) *disk.Shelf {
@@ -80,7 +81,7 @@ func (g *log) holderOf(offset int64) (page uint64) {
 	return page
 }
 
-// subtree is the log's subtrees.
+// subtree returns the root of the ith run of 2^level pages, as type subtrees needs.
 func (g *log) subtree(level int, i uint64) (root record.Digest) {
 	if level >= segmentBits {
 		return g.roots.subtree(level-segmentBits, i)
@@ -166,10 +167,10 @@ func (g *log) add(length int, hash record.Digest) {
 	g.storeTable(s, &full)
 }
 
-// storeTable moves a table from memory to its file. A failure costs only memory, and time at the next start.
+// storeTable moves a segment's table from memory to its file. A failure costs only memory, and time at the next start.
 //
-// The pages need not be durable first, nor even true. A start takes a table's word only for the pages of a stored
-// checkpoint, and only if the roots give the one that is certified.
+// The pages need not be durable first, nor even true. A start trusts a table only for the pages of a stored checkpoint,
+// and only if the tables' roots give the certified one.
 func (g *log) storeTable(s *sealed, t *heldTable) {
 	if g.keeper == nil || disk.Room(g.fs) == 0 {
 		return
@@ -220,8 +221,9 @@ func (g *log) skipSegment(tables map[uint64]*sealed) bool {
 	return true
 }
 
-// doubtsTables reports whether the tables of the first pages may be why the log does not hold k. They are, unless some
-// later page is damaged or missing. And a table with the wrong end makes all the later ones look so.
+// doubtsTables reports whether the tables that a start has trusted may be why the log does not hold k. They may be if
+// no later page is damaged or missing. A table with the wrong end makes all the later pages look damaged, so the last
+// page under the tables is checked too.
 func (g *log) doubtsTables(k *cert.Checkpoint, skipped uint64) bool {
 	if g.holds(k) {
 		return false

@@ -17,9 +17,9 @@ import (
 // offer the same one, so the log alone decides where each is cut and what its bytes are.
 
 const (
-	// A base is cut after the page with which the waste since the last cut reaches LeastWaste, and a wasteShare-th of all
-	// that is not waste. So a newcomer fetches a quarter more than the live rows at most, and each byte that is replaced
-	// costs an operator four of writing.
+	// Waste is the bytes of rows that later rows have replaced. A base is cut after the page with which the waste since
+	// the last cut reaches both LeastWaste and a wasteShare-th of all that is not waste. So a newcomer fetches at most
+	// a quarter more than the live rows, and each byte that is replaced costs an operator four of writing.
 	LeastWaste = 16 << 20
 	wasteShare = 4
 	// mostReplaced is how many places a BaseMaker gathers before it stops at the last cut that it has passed. Only the
@@ -41,8 +41,8 @@ type BaseMaker struct {
 	pause      func() error
 	read       int // bytes since the last pause
 
-	from     *base     // that the tally began at, or nil
-	at       tree.Mark // how far the tally has got
+	from     *base     // the base at which the count of waste began, or nil
+	at       tree.Mark // how far that count has got
 	waste    int64     // in all the pages before that
 	replaced []place   // the rows that the pages since from have made needless
 
@@ -82,7 +82,8 @@ func (m *BaseMaker) Make() (made bool, _ error) {
 	return true, nil
 }
 
-// begin sees to it that the tally is of the ledger's log and its newest base, and returns the end of the checkpoint.
+// begin makes sure that the count of waste is of the ledger's present log and newest base, and returns the end of the
+// checkpoint.
 func (m *BaseMaker) begin() (end tree.Mark, mayBeDue bool) {
 	l := m.l
 	l.writing.Lock()
@@ -107,7 +108,7 @@ func (m *BaseMaker) begin() (end tree.Mark, mayBeDue bool) {
 	return l.log.mark(pages), l.log.start(pages) >= m.leastWaste
 }
 
-// tally goes on towards a point in the log.
+// tally counts the waste in the pages up to a point in the log, and notes the cuts that it passes.
 func (m *BaseMaker) tally(end tree.Mark) (err error) {
 	g, rows, page := m.l.log, []byte(nil), m.at.Pages
 	for page < end.Pages && (m.replacedDue == 0 || len(m.replaced) < mostReplaced) {

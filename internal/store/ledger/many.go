@@ -33,8 +33,8 @@ func (l *Ledger) NewestOf(names []record.NameHash) []cert.Leaf {
 	return leaves
 }
 
-// priors returns the tree's entry for the name of each slot, and fails if the place in one is wrong. Each update takes a read of the log for
-// that, so the work is spread over the cores. The caller holds writing.
+// priors returns the tree's entry for the name of each slot, and fails if one of those has a wrong place. Checking that
+// takes a read of the log for each update, so the work is spread over the cores. The caller holds writing.
 func (l *Ledger) priors(slots []record.Slot) ([]tree.Entry, error) {
 	entries := make([]tree.Entry, len(slots))
 	errs := make([]error, (len(slots)+foundTogether-1)/foundTogether)

@@ -27,9 +27,9 @@ type Sink interface {
 	Extend(Range) error
 }
 
-// vouchers returns how many peers must offer a base before a newcomer takes it. One honest voucher would show that the
-// base is true. But each newcomer that votes lets the next disk be lost or the next seat change hands, and the history
-// could so be left with liars alone. So more honest operators must hold it than may fail at once.
+// vouchers returns how many peers must offer a base before a newcomer takes it. One honest peer would be enough to show
+// that the base is true. But a newcomer that votes without the history lets the next disk be lost, or the next seat
+// change hands, and in the end only liars might hold it. So more honest operators must hold it than may fail at once.
 func vouchers(size roster.Size) int { return size.Liars() + size.OneHonest() }
 
 // MayTakeBase reports whether the ledger has nothing yet that a base would disturb.
@@ -48,8 +48,8 @@ func count(offers [][]wire.Base, b wire.Base) (peers int) {
 	return peers
 }
 
-// IsChoiceSettled reports whether there is no need to wait for so many more peers, since a base has enough offers, or
-// since liars alone could offer any.
+// IsChoiceSettled reports whether a newcomer can choose its base without waiting for so many more peers. It can once a
+// base has enough offers, or once it is clear that only liars could offer any.
 func (l *Ledger) IsChoiceSettled(offers [][]wire.Base, waiting int) bool {
 	size := l.verifier.Size()
 	if b := l.bases.coming.Load(); b != nil && count(offers, b.Base)+waiting >= size.OneHonest() {
@@ -63,7 +63,8 @@ func (l *Ledger) IsChoiceSettled(offers [][]wire.Base, waiting int) bool {
 }
 
 // IsOutdated reports whether an honest peer offers a base that is beyond a checkpoint. A ledger that moved to that
-// checkpoint could take no base later, so liars would show it one to make it fetch all history before it votes.
+// checkpoint could take no base later, so liars would show a newcomer an old one to make it fetch all history before it
+// votes.
 func (l *Ledger) IsOutdated(k *cert.Checkpoint, offers [][]wire.Base) bool {
 	return slices.ContainsFunc(slices.Concat(offers...), func(b wire.Base) bool {
 		return b.Cut > k.Pages && count(offers, b) >= l.verifier.Size().OneHonest()
@@ -208,8 +209,8 @@ func (l *Ledger) adoptBase(b *base) error {
 	return l.log.check(b.Cut)
 }
 
-// standOn has the log take the index of its first pages from a base, and read the headers of the rest. It holds no page
-// before floor.
+// standOn has the log take the index of its first pages from a base, and read the headers of the rest. It then holds no
+// page before floor.
 func (g *log) standOn(b *base, floor uint64, tables map[uint64]*sealed) error {
 	x := b.guide.Load().index()
 	beforeCut := x.open
@@ -236,8 +237,9 @@ func (g *log) standOn(b *base, floor uint64, tables map[uint64]*sealed) error {
 	return g.readHeaders(tables)
 }
 
-// raiseFloor reads the headers of the segments above the floor that have none of some tables. It puts the floor above any
-// that is damaged, to be copied again, and returns it. A reader of such a segment would otherwise halt every run.
+// raiseFloor checks the segments above the floor that have none of the given tables, by reading their headers. It
+// raises the floor above any that is damaged, so that it is copied again, and returns the floor. Otherwise a read of
+// such a segment would halt the server at every run.
 func (g *log) raiseFloor(tables map[uint64]*sealed) uint64 {
 	for _, s := range slices.Backward(g.sealed[g.floor.Load()>>segmentBits:]) {
 		if stored := tables[s.number]; stored != nil && stored.file == s.file {
@@ -296,8 +298,9 @@ func (l *Ledger) openPages(k *cert.CertifiedCheckpoint) (*cert.CertifiedCheckpoi
 	return k, nil
 }
 
-// floorAfterLoss returns the first page of the oldest file that is left, if the log's first file has gone, as with the
-// disk of the archive. Otherwise it returns 0. To mend so much a page at a time would take years.
+// floorAfterLoss handles a log whose first file has gone, as with the archive's disk. It returns the first page of the
+// oldest file that is left, to be the floor, and otherwise 0. Whole segments are then copied again, since mending so
+// much a page at a time would take years.
 func (l *Ledger) floorAfterLoss(b *base, names []string) uint64 {
 	if slices.Contains(names, logFile) || b.loadGuide() != nil {
 		return 0

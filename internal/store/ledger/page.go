@@ -28,8 +28,8 @@ func newPage(rows []byte) page {
 	return page{rows, record.Digest(h.Sum(nil))}
 }
 
-// A row is the place of the name's version before (0 if there is none), the length of a record, and the record.
-// A stamp is a row with no record, and a time in place of that place.
+// A row is one record in a page: the place of the name's version before (0 if there is none), the record's length, and
+// the record. A stamp is a row with no record, and a time where the place would be.
 type row struct {
 	back place
 	raw  []byte

@@ -2,12 +2,12 @@ package ledger
 
 import "encoding/binary"
 
-// A place says where a row is in the log. Its offset counts the bytes of all the rows before it and nothing else.
-// Operators agree on places, since each row has that of the version before, so they must not depend on how anyone
+// A place says where a row is in the log. Its offset counts the bytes of all the rows before it and nothing else. Each
+// row holds the place of the version before, so operators must agree on places, and they must not depend on how anyone
 // stores the pages. Places grow along the log.
 //
-// Below farOffset, a place is the offset above lengthBits bits of the row's length. That form would wrap at 128 TiB.
-// So from there on a place is farBit and the offset, which leaves room for any, and the row alone has its length.
+// Below farOffset, a place is the offset, shifted left by lengthBits, and the row's length. That form would wrap at 128
+// TiB. So from farOffset on a place is farBit and the offset, and the length must be read from the row.
 type place = uint64
 
 const (

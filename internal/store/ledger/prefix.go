@@ -8,8 +8,8 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// ProvePrefix returns the proof of what root the first pages of a checkpoint in fs have, which must be some but not
-// all. It is the roots of the largest subtrees to either side of their end, from left to right.
+// ProvePrefix returns a proof of the root that the first pages of a checkpoint in fs have. They must be some of its
+// pages, but not all. The proof is the roots of the largest subtrees to either side of their end, from left to right.
 func ProvePrefix(fs disk.FS, k *cert.Checkpoint, pages uint64) ([]record.Digest, error) {
 	g, err := openLog(fs, nil)
 	if err != nil {

@@ -12,12 +12,12 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// Newest returns a name's leaf, or the zero Leaf. It is certified, and as of Checkpoint or later. A free name seldom takes more than a read
-// of memory, and any other takes one block of an image.
+// Newest returns a name's leaf, or the zero Leaf. It is certified, and as of Checkpoint or later. A free name seldom
+// takes more than a read of memory, and any other takes one block of an image.
 //
-// If the image is badly damaged, Newest waits until the tree has been built again. If a page that this takes is damaged too, and no peer mends it
-// in time, then no answer would be safe, and Newest does not return: it ends the server's Guard, or panics if there is none. The next start
-// finds the page, and has no checkpoint until that is mended.
+// If the image is badly damaged, Newest waits until the tree has been built again. If a page that this needs is damaged
+// too, and no peer mends it in time, no answer would be safe. Newest then does not return: it ends the server's Guard,
+// or panics if there is none. The next start finds the page, and has no checkpoint until that is mended.
 func (l *Ledger) Newest(name record.NameHash) cert.Leaf {
 	e, err := l.find(name)
 	if err != nil {
@@ -122,8 +122,8 @@ func (l *Ledger) Entries(
 	return k, entries, records, nil
 }
 
-// answer calls look while the tree stays at one checkpoint, which it returns. It then calls read, if there is one, which may wait for the
-// pages. Both are called again if an image was damaged.
+// answer calls look while the tree stays at one checkpoint, and returns that checkpoint. It then calls read, if there
+// is one, which may wait for the disk. Both are called again if an image was damaged.
 func (l *Ledger) answer(look func() error, read func(*state) error) (*cert.CertifiedCheckpoint, error) {
 	var now *state
 	err := l.healing(func() error {
@@ -206,7 +206,7 @@ func (l *Ledger) nearest(slot record.Slot) (tree.Entry, error) {
 }
 
 const (
-	// A cache has at most maxCached records of at most maxCachedSize bytes: some 40 MB of ordinary ones.
+	// A cache has at most maxCached records, each of at most maxCachedSize bytes. That is some 40 MB of ordinary ones.
 	maxCached     = 1 << 16
 	maxCachedSize = 1 << 10
 )
@@ -214,7 +214,7 @@ const (
 // A cache saves popular records a system call, parsing and hashing. Each has one spot, chosen by its digest.
 type cache []atomic.Pointer[record.Record]
 
-// fitted returns a cache that suits a ledger of so many names: c, if it does.
+// fitted returns a cache of the right size for a ledger of so many names, which is c if that has it.
 func (c cache) fitted(names uint64) cache {
 	if size := min(maxCached, 1<<bits.Len64(names)); size != len(c) {
 		return make(cache, size)

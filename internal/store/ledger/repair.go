@@ -39,7 +39,7 @@ func (l *Ledger) Gaps() (gaps []Gap, changed <-chan struct{}) {
 // Lacks returns the first page, from one on, that is damaged or missing.
 func (l *Ledger) Lacks(from uint64) uint64 { return l.log.lacks(from) }
 
-// Recover returns a ledger that was opened with damage to its stored checkpoint, if there are no more gaps in that.
+// Recover brings a ledger that was opened with damage back to its stored checkpoint, once that has no more gaps.
 func (l *Ledger) Recover() error {
 	l.writing.Lock()
 	defer l.writing.Unlock()

@@ -58,7 +58,7 @@ type Replayer struct {
 	pages       uint64 // how many it has read
 }
 
-// Replayer returns one that starts at the ledger's first page.
+// Replayer returns a Replayer that starts at the ledger's first page.
 func (l *Ledger) Replayer(v *cert.Verifier) *Replayer {
 	return &Replayer{log: l.log, firstRoster: v.Genesis().Roster.Record}
 }
@@ -149,11 +149,12 @@ type replayedPage struct {
 }
 
 type replayedRow struct {
-	entry, newest tree.Entry // of the record, and of its name before that
+	entry, newest tree.Entry // the entries of the record, and of its name's version before
 	back          place      // where the row says that the latter is
 }
 
-// read changes nothing, so it finds each name as it is in the tree, and not in any page that has yet to be loaded.
+// read parses one page, and looks its names up in the tree. It changes nothing, so it does not see the records of
+// earlier pages that have yet to be loaded.
 func (p *Replayer) read(number uint64) (page replayedPage) {
 	rows, err := p.log.readPage(nil, number)
 	if err != nil {

@@ -11,9 +11,10 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// Salvage gives visit the sound pages that another copy of the ledger has beyond this one's checkpoint. Nothing shows that any checkpoint
-// holds them. Damage may have spoiled the lengths that lead from page to page, so it then tries each byte in turn. What it finds there may
-// be a record's data, which its owner has made to look like a page.
+// Salvage gives visit the sound pages that another copy of the ledger has beyond this one's checkpoint. Nothing shows
+// that any checkpoint holds them. Damage may have spoiled the lengths that lead from page to page, so after a bad page
+// it looks for the next at each byte in turn. What it finds that way may be a record's data, which its owner has made
+// to look like a page.
 func (l *Ledger) Salvage(other disk.FS, visit func([]*record.Record)) error {
 	files, err := segmentsIn(other)
 	if err != nil {
@@ -21,7 +22,7 @@ func (l *Ledger) Salvage(other disk.FS, visit func([]*record.Record)) error {
 	}
 	defer files.Close()
 	from := position(l.log.start(l.indexed), l.indexed) - headerSize
-	for _, p := range files.pieces { // No page spans two, and a liar's names can put any gap between them.
+	for _, p := range files.pieces { // Each file is searched alone. No page spans two, and a liar's file names can put any gap between them.
 		file, err := other.Open(p.name)
 		if err != nil {
 			return err

@@ -17,21 +17,22 @@ import (
 const (
 	// laterFiles begins the name of every file of pages but the first. The rest is the position of its first byte.
 	laterFiles = logFile + "-"
-	// mostOpenSegments is well within what a server keeps back from its connections.
+	// mostOpenSegments bounds the files of pages that are open at once. It is well within the file descriptors that a
+	// server keeps back from its connections.
 	mostOpenSegments = 32
 )
 
-// segments is the log's bytes, as one file of any length. No file system allows that, so the log cuts it into a real
+// segments presents the log's bytes as one file of any length. No file system allows that, so it is cut into a real
 // file for each segment. Only the last of those grows. The others change only to be mended.
 //
-// Where the cuts are is each server's own affair, and a position means the same at all. So the first file may have any
-// number of segments, as those of earlier releases do. If a file is short or missing, the rest of its part reads as
-// zeros, which the log finds and mends like any other damage.
+// Servers need not cut at the same places, and a position means the same at all. So the first file may have any number
+// of segments, as those of earlier releases do. If a file is short or missing, the rest of its part reads as zeros,
+// which the log finds and mends like any other damage.
 //
 // Any goroutine may read while one writes.
 type segments struct {
 	fs    disk.FS
-	shelf *disk.Shelf // of all files but the last
+	shelf *disk.Shelf // keeps open the files but the last
 
 	mu     sync.RWMutex // is held over a read of the last, and by the writer only to replace these two
 	pieces []piece
@@ -170,7 +171,8 @@ func (s *segments) endWith(pieces []piece) error {
 	return old.Close()
 }
 
-// standAt moves the bottom to a position. Unless a file begins there, it sets aside those after it and begins one.
+// standAt moves the log's bottom to a position. If no file begins there, it sets aside the files after it, and begins
+// one.
 func (s *segments) standAt(bottom int64) error {
 	names, err := s.fs.List()
 	if err != nil {

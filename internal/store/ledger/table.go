@@ -14,8 +14,8 @@ import (
 )
 
 // segmentBits says that a segment has 16,384 pages, and so 4 GiB at most. Its pages are then a complete subtree of the
-// log's tree, with one root. A start reads the headers of the last segment, and a directory lists two files for each.
-// Tests lower it.
+// log's tree, with one root. Larger segments would slow a start, which reads the headers of the last one. Smaller ones
+// would lengthen the directory, which has two files for each. Tests lower it.
 var segmentBits = 14
 
 func segmentPages() int { return 1 << segmentBits }
@@ -58,7 +58,7 @@ var (
 	tableSums = crc32.MakeTable(crc32.Castagnoli)
 )
 
-// A sealed is a segment that has all its pages.
+// A sealed is a segment that is full.
 type sealed struct {
 	number uint64
 	first  int64 // the offset of its first page
@@ -66,13 +66,13 @@ type sealed struct {
 	root   record.Digest
 	file   string // the name of its table
 
-	held       atomic.Pointer[heldTable] // nil while the file stands in for it
+	held       atomic.Pointer[heldTable] // its table in memory, or nil while that is read from the file
 	recovering sync.Mutex
 }
 
 func newSealed(number uint64, first, end int64, root record.Digest) *sealed {
 	name := fmt.Appendf(nil, tableName, number, first, end, root[:])
-	name = fmt.Appendf(name, "-%08x", crc32.Checksum(name, tableSums)) // No root covers the offsets.
+	name = fmt.Appendf(name, "-%08x", crc32.Checksum(name, tableSums)) // A checksum, since no root covers the offsets.
 	return &sealed{number: number, first: first, end: end, root: root, file: string(name)}
 }
 
@@ -116,8 +116,8 @@ func (s *sealed) encode(t *heldTable) []byte {
 	return buf
 }
 
-// A storedTable reads single entries of a table's file, and checks each. It hashes every hash up to the segment's root,
-// so that not even a forged file can pass off a false page.
+// A storedTable reads single entries of a table's file, and checks each. It verifies every hash up to the segment's
+// root, so that not even a forged file can pass off a false page.
 type storedTable struct {
 	*sealed
 	file    disk.Reader

@@ -24,8 +24,9 @@ func (l *Ledger) Tend() bool {
 	return l.indexAhead() || l.writeImage() || l.Confirm() || l.writeOutline()
 }
 
-// Confirm hashes some of the entries that the start did not, and reports whether there were any. Reads are several times slower until all have
-// been. Tend does this too, but in a rush it spends its time on images, so a server also calls Confirm from another goroutine.
+// Confirm hashes some of the tree's entries that the start has skipped, and reports whether there were any. Reads are
+// several times slower until all have been hashed. Tend does this too, but in a rush it spends its time on images, so a
+// server also calls Confirm from another goroutine.
 func (l *Ledger) Confirm() bool {
 	l.confirming.Lock()
 	more, err := l.tree.Confirm()
@@ -37,8 +38,8 @@ func (l *Ledger) Confirm() bool {
 	return more
 }
 
-// An outline takes several syncs of the disk that votes need too, and a rush would ask for twenty a second. So each checkpoint allows
-// only a few more, up to one for each part.
+// These limit how many outlines of the tree are written. Each takes several syncs of the disk that votes need too, and
+// a rush would ask for twenty a second. So each checkpoint allows only a few more, up to one for each part of the tree.
 const outlinesPerCheckpoint, mostOutlines = 4, 256
 
 // writeOutline writes the next outline, if one is due and allowed.
@@ -145,7 +146,7 @@ func (l *Ledger) indexBase() bool {
 	return l.goesOn(l.ahead.loadBase(max(min(at+1, end), b.log.fit(at, end, l.maxStep))))
 }
 
-// goesOn reports whether more may be indexed ahead, after a step that has ended so.
+// goesOn reports whether indexing ahead may go on, after a step that has returned err.
 func (l *Ledger) goesOn(err error) bool {
 	if l.ahead.tree.Damaged() {
 		l.ahead.tree.RemoveDamaged()

@@ -68,8 +68,8 @@ type Range struct {
 	pages []page
 	bytes int
 
-	checkpoint uint64        // the number of the one that they are of
-	follows    record.Digest // the root of that one's earlier pages, or zero
+	checkpoint uint64        // the number of the checkpoint that they were verified against
+	follows    record.Digest // the root of that checkpoint's earlier pages, or zero
 }
 
 // End returns the number of the page after the last.
@@ -132,7 +132,7 @@ func (l *Ledger) fill(first uint64, pages []page) error {
 	return l.fillLog(l.log, max(l.indexed, l.log.cut()), first, pages)
 }
 
-// fillLog is fill for any of the ledger's logs. The index of its first pages, so many, is known to be true.
+// fillLog is fill for any of the ledger's logs. The index of its first known pages is sure to be true.
 func (l *Ledger) fillLog(g *log, known, first uint64, pages []page) (err error) {
 	end := first + uint64(len(pages))
 	for i := g.lacks(first); i < end && err == nil; i = g.lacks(i + 1) {
@@ -193,8 +193,9 @@ func (l *Ledger) advance(target *cert.CertifiedCheckpoint) error {
 	return err
 }
 
-// Excludes reports whether a later checkpoint adds no pages and yet has others, while nothing shows that the ledger's own is the false one.
-// Advance would fail on it. The changes of roster that tell which of the two is forged may have yet to come.
+// Excludes reports whether a later checkpoint contradicts the ledger's own without adding pages, while nothing shows
+// that the ledger's is the false one. Advance would fail on it. The changes of roster that tell which of the two is
+// forged may have yet to come.
 func (l *Ledger) Excludes(target *cert.CertifiedCheckpoint) bool {
 	now := l.Checkpoint()
 	if now == nil || target.Number <= now.Number || target.Pages > now.Pages || target.Pages == now.Pages && target.LogRoot == now.LogRoot {
@@ -203,8 +204,8 @@ func (l *Ledger) Excludes(target *cert.CertifiedCheckpoint) bool {
 	return trust.HoldsAgainst(l.verifier, now, target.Number)
 }
 
-// rewind gives up the pages that a rescue on the way to target has given up, or all of them if the numbers alone show that retired
-// keys have forged the ledger's checkpoint. A forgery that only the pages show is left to refetch.
+// rewind drops the pages that a rescue on the way to target has given up. It drops all of them if the numbers alone
+// show that retired keys have forged the ledger's checkpoint. A forgery that only the pages show is left to refetch.
 func (l *Ledger) rewind(target *cert.CertifiedCheckpoint) error {
 	if l.indexed == 0 && target.Pages < l.log.cut() && l.verifier.LastRestart(target.Shard) > 0 { // The base may be of pages that the rescue gave up.
 		return l.giveUp(0)
@@ -320,7 +321,8 @@ func (l *Ledger) rebuild(target *cert.CertifiedCheckpoint) error {
 	return nil
 }
 
-// stride moves the tree to target bit by bit, with no memory beside its own. It proves nothing on the way.
+// stride moves the tree to target in small steps, so that it needs no memory for a second tree. Readers get ErrNotReady
+// meanwhile.
 func (l *Ledger) stride(target *cert.CertifiedCheckpoint) error {
 	_, err := l.log.scan(l.indexed, target.Pages, func(entries []tree.Entry, end uint64) error {
 		change, err := l.tree.Prepare(entries)
