@@ -136,12 +136,13 @@ type drawing struct {
 
 // draw gives slots to some of a block's records: first to the updates, and then to the claims. It reports whether it has finished the block.
 func (ex *Executor) draw(j *job) bool {
+	revision := ex.session.Roster.Rules.Revision
 	if !j.begun {
 		j.begun = true
 		ex.prove(j)
 		ex.drawUpdates(j)
 		for _, via := range j.envelopes {
-			ex.bills.Enter(via.Bundle.Bundle, via.Index)
+			ex.bills.Enter(via.Bundle.Bundle, via.Index, revision)
 		}
 	}
 	some := j.candidates[:min(len(j.candidates), drawnAtOnce)]
@@ -150,7 +151,7 @@ func (ex *Executor) draw(j *job) bool {
 		if w := ex.place(j, c); w != nil && !ex.bars(w.Record) {
 			j.winners = append(j.winners, ex.award(w))
 			ex.session.Budget.Charge(j.envelopes[c.entry].Bundle.Bundle, w.Record)
-			ex.bills.Win(j.envelopes[c.entry].Bundle.Bundle, j.envelopes[c.entry].Index)
+			ex.bills.Win(j.envelopes[c.entry].Bundle.Bundle, j.envelopes[c.entry].Index, revision)
 			j.dockets[c.entry].won = w == c.winner
 			j.notLost++
 			ex.session.Counters.ClaimsWon++

@@ -21,12 +21,12 @@ type recount struct {
 
 // add counts a job whose winners are in the ledger.
 func (c *recount) add(ex *Executor, j *job, openings []seal.Opening) {
-	claims := ex.opener.Open(openings)
+	claims, revision := ex.opener.Open(openings), ex.session.Roster.Rules.Revision
 	for i, via := range j.sealed() {
-		ex.bills.Enter(via.Bundle.Bundle, via.Index)
+		ex.bills.Enter(via.Bundle.Bundle, via.Index, revision)
 		if r := c.winnerOf(ex, claims[i]); r != nil && !c.counted[r.Slot()] {
 			c.counted[r.Slot()] = true
-			ex.bills.Win(via.Bundle.Bundle, via.Index)
+			ex.bills.Win(via.Bundle.Bundle, via.Index, revision)
 		}
 	}
 	if j.ends != nil && ex.dateSheet(j.ends.time) {

@@ -8,6 +8,8 @@ import (
 	"github.com/ark-registry/ark/internal/lab/liar"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/seal"
 )
 
 // scorn marks every claim in an honest bundle bad, as an honest operator would if a mob had spoilt them. The seat also votes and signs, as silence
@@ -44,12 +46,15 @@ func pose(p *player) {
 }
 
 // poach copies the envelopes of honest seats' sponsors into the liar's own lane, with their tags.
-// It hopes that both entries are billed, or that its own is put on the honest seat's bill.
+// It hopes that both entries are billed, or that its own is put on the honest seat's bill. It also brings a claim of its
+// own with no tag, and hopes that this is on no statement.
 func poach(p *player) {
 	sponsored := func(tag wire.Tag) bool { return tag != wire.Tag{} }
 	p.Learn(liar.Trick{In: func(c *liar.Conn, m wire.Message) wire.Message {
 		if b, ok := m.(*wire.Bundle); ok && !c.Fellow() && slices.ContainsFunc(b.Tags, sponsored) {
 			p.publishAs(p.Honest(), &wire.Bundle{Envelopes: b.Envelopes, Tags: b.Tags})
+			name, _ := p.newName()
+			p.publish(p.Honest(), []seal.Envelope{p.sealer().Seal(p.Rival(name, 1, record.Digest{}))}, nil)
 		}
 		return m
 	}})

@@ -12,7 +12,7 @@ import (
 
 var sponsoring = []mutation{
 	{"the public may spend a sponsor's quota", "admission/opening.go", theAttack("ByDrainingTheSeatOfASponsor"), []string{"ac.quotas.of(source).Left()", "1<<30"}},
-	{"billing a claim that has lost", "executor/draw.go", "^TestBillsAreExactBesideKillsAndLostDisks$", []string{"ex.bills.Enter(via.Bundle.Bundle, via.Index)", "ex.bills.Win(via.Bundle.Bundle, via.Index)"}},
+	{"billing a claim that has lost", "executor/draw.go", "^TestBillsAreExactBesideKillsAndLostDisks$", []string{"ex.bills.Enter(via.Bundle.Bundle, via.Index, revision)", "ex.bills.Win(via.Bundle.Bundle, via.Index, revision)"}},
 	{"a sheet of bills that is not filed", "executor/file.go", "^TestBillsAreExactBesideKillsAndLostDisks$", []string{"ex.turnSheet(j.ends.time)...", "ex.turnSheet(j.ends.time)[:0]..."}},
 	{"an update of the bills", "fastpath/fastpath.go", theAttack("ByUpdatingTheBills"), []string{"case bills.IsName(r.Name):", "case false && bills.IsName(r.Name):"}},
 	{"a rescue that refills the allowances", "executor/rescued.go", theAttack("ByRefillingAnAllowanceInARescue"), []string{"if debts != (frozen.Debts{}) {", "if false {"}},

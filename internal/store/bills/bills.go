@@ -59,17 +59,28 @@ func (s *Sheet) Clone() Sheet {
 	return clone
 }
 
-// Enter counts an envelope that has been opened.
-func (s *Sheet) Enter(b *wire.Bundle, index int) {
+// billedTo returns the tag under which an envelope is counted, if it is, by some revision of the rules.
+//
+// Protocol 4 stored priced bundles without tags, and an upgraded operator must turn those into the state that it has
+// signed. From revision 3 on only a liar sends one, to keep claims off its statement, so they count as its public's.
+func billedTo(b *wire.Bundle, index, revision int) (tag wire.Tag, isCounted bool) {
 	if b.Tags != nil {
-		s.line(b.Seat, b.Tags[index]).Units += uint64(wire.PriceOf(b.Envelopes[index]))
+		return b.Tags[index], true
+	}
+	return wire.Tag{}, b.Priced && revision >= roster.Revision3
+}
+
+// Enter counts an envelope that has been opened.
+func (s *Sheet) Enter(b *wire.Bundle, index, revision int) {
+	if tag, isCounted := billedTo(b, index, revision); isCounted {
+		s.line(b.Seat, tag).Units += uint64(wire.PriceOf(b.Envelopes[index]))
 	}
 }
 
 // Win counts an envelope whose claim has won.
-func (s *Sheet) Win(b *wire.Bundle, index int) {
-	if b.Tags != nil {
-		s.line(b.Seat, b.Tags[index]).Won++
+func (s *Sheet) Win(b *wire.Bundle, index, revision int) {
+	if tag, isCounted := billedTo(b, index, revision); isCounted {
+		s.line(b.Seat, tag).Won++
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
 	"github.com/ark-registry/ark/seal"
 )
 
@@ -17,8 +18,8 @@ func crowded() Sheet {
 	s := Sheet{Begins: 1_893_456_000}
 	for i := range 2 * MostTags {
 		b := &wire.Bundle{Seat: 3, Envelopes: []seal.Envelope{make([]byte, 2500)}, Tags: []wire.Tag{{1, byte(i), byte(i >> 8)}}}
-		s.Enter(b, 0)
-		s.Win(b, 0)
+		s.Enter(b, 0, roster.Revision3)
+		s.Win(b, 0, roster.Revision3)
 	}
 	return s
 }
@@ -34,12 +35,16 @@ func TestTagsBeyondTheLimitCountAsThePublic(t *testing.T) {
 	}
 }
 
-func TestABundleWithoutTagsLeavesTheSheetEmpty(t *testing.T) {
+func TestABundleWithoutTagsCountsOnlyFromRevision3(t *testing.T) {
 	var s Sheet
 	b := &wire.Bundle{Priced: true, Envelopes: []seal.Envelope{make([]byte, 1000)}}
-	s.Enter(b, 0)
-	if s.Win(b, 0); !s.IsEmpty() {
+	s.Enter(b, 0, roster.Revision2)
+	if s.Win(b, 0, roster.Revision2); !s.IsEmpty() {
 		t.Error("an upgraded operator would turn its last blocks into another state than it has signed")
+	}
+	s.Enter(b, 0, roster.Revision3)
+	if s.Win(b, 0, roster.Revision3); !reflect.DeepEqual(s.Seats[0], []Line{{Units: 1, Won: 1}}) {
+		t.Errorf("a liar that leaves the tags out has the lines %+v", s.Seats[0])
 	}
 }
 
