@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"testing"
 
@@ -29,6 +30,12 @@ func TestAClaimInTheRegistrysFormatTakesAReleasedNameBeforeTheAmendment(t *testi
 		next := record.After(release.Name, release, c.Verifier().Roster().Rules.RecordFormat())
 		next.Owner = sole(alice)
 		return next
+	}))
+}
+
+func TestACompletedDraftTakesAReleasedNameBeforeTheAmendment(t *testing.T) {
+	check(t, reclaimBeforeTheAmendment(t, func(c *client.Client, release *record.Record) record.Content {
+		return must(c.Complete(context.Background(), release, must(client.DraftClaim(release.Name, release, sole(alice), nil))))
 	}))
 }
 

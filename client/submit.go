@@ -9,10 +9,10 @@ import (
 )
 
 // DraftClaim returns what Claim would sign, given the name's newest record or nil. Like the other drafts, it is for keys
-// that are kept apart: each signs the content's Message, and the finished record goes to Save.
+// that are kept apart: give it to Client.Complete, have each key sign the content's Message, and give the finished record to Save.
 //
-// These functions know no registry, so they keep the format of from, except that a claim of a released name is in format 2.
-// A registry refuses that until its roster has revision 3. Until then, start such a claim with record.After, which takes the format.
+// These functions know no registry. They keep the format of from, except that a claim of a released name is in format 2,
+// which a registry refuses until its roster has revision 3. They also pin no name server. Complete mends both.
 func DraftClaim(name string, from *record.Record, owner record.Owner, data []byte) (record.Content, error) {
 	return write.DraftClaim(name, from, owner, data)
 }
@@ -30,6 +30,15 @@ func DraftTransfer(from *record.Record, to record.Owner) (record.Content, error)
 // DraftRelease returns what Release would sign.
 func DraftRelease(from *record.Record) (record.Content, error) {
 	return write.DraftRelease(from)
+}
+
+// Complete returns a draft as Claim or Set would sign it: in the registry's format, and with each new name server in another
+// .ark name, and a new $INCLUDE line, tied to that name's present tenure. Without that, gateways serve such a server only if
+// its name was claimed in format 1. From is the record that the draft follows, or nil for a first claim.
+//
+// It is refused if a new reference leads to a name with no owner. It does not show the draft's own name to any server.
+func (c *Client) Complete(ctx context.Context, from *record.Record, draft record.Content) (record.Content, error) {
+	return c.writer.Complete(ctx, from, draft)
 }
 
 // Save sends a record that has been signed elsewhere, and waits for its certificate for as long as ctx allows. While the

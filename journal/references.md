@@ -18,7 +18,7 @@ An NS record names a string. With `shop.ark NS ns.host.ark.`, `ark release host`
 
 A **tenure** is the first 16 bytes of a claim's digest, and operators check that each later version copies it. A writer lists, for each name that its data refers to, the tenure under which that name is held. Whoever serves an NS record or follows an `$INCLUDE` line leaves it out unless the target is still held under that tenure. No order of events matters.
 
-All claims of format 1 share one tenure, and a name that is held under it is pinned to it wherever it lists no pin. So stored delegations are protected with no rewriting, and stay so when any program edits or transfers them. For that to hold, operators take no claim of a released name in format 1 once the roster has revision 3.
+All claims of format 1 share one tenure, and a name server with no pin is pinned to that, [whichever format its own name has](bugs/drafted-server-passes-to-a-stranger.md). So stored delegations are protected with no rewriting, and stay so when any program edits or transfers them. For that to hold, operators take no claim of a released name in format 1 once the roster has revision 3.
 
 An edit keeps the pins of the references that it keeps. We first meant to pin a lapsed reference again if the target had the same owner as the referring name. But a stranger can claim the target, fill it, and give it to that owner's key.
 

@@ -50,6 +50,48 @@ func TestALookupHasTheIncludedRecordsUntilTheirNameIsReleased(t *testing.T) {
 	})
 }
 
+func TestADraftedNameServerDoesNotPassToTheNextClaimOfItsName(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, c, key := t.Context(), inproc.StartSimulated(t, inproc.Options{}).Client(), record.GenerateKey()
+		me, servers := record.Sole(key.Public()), []byte("@ NS ns.host.ark.")
+		save := func(draft record.Content, from *record.Record) {
+			must(c.Save(ctx, must(draft.Sign(c.Verifier().ID(), from, key))))
+		}
+		host := must(c.Claim(ctx, "host", me, nil, key)).Certified.Record
+
+		bare := must(c.Claim(ctx, "bare", me, nil, key)).Certified.Record
+		save(must(client.DraftSet(bare, servers)), bare)
+		edited := must(c.Claim(ctx, "edited", me, nil, key)).Certified.Record
+		save(must(c.Complete(ctx, edited, must(client.DraftSet(edited, servers)))), edited)
+		save(must(c.Complete(ctx, nil, must(client.DraftClaim("claimed", nil, me, servers)))), nil)
+		reader := records.NewReader(c)
+		for _, name := range []string{"edited", "claimed"} {
+			if got := must(reader.Lookup(ctx, name)); len(got) != 1 {
+				t.Errorf("%s has the records %v", name, got)
+			}
+		}
+
+		must(c.Release(ctx, host, key))
+		if _, err := c.Complete(ctx, nil, must(client.DraftClaim("late", nil, me, servers))); !errors.As(err, new(*client.RefusedError)) {
+			t.Errorf("a server in a name with no owner gives %v", err)
+		}
+		thief := record.GenerateKey()
+		must(c.Claim(ctx, "host", record.Sole(thief.Public()), []byte("ns A 203.0.113.66"), thief))
+		for _, name := range []string{"bare", "edited", "claimed"} {
+			if got := must(reader.Lookup(ctx, name)); len(got) != 0 {
+				t.Errorf("the thief has the delegation %v", got)
+			}
+		}
+	})
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
 func TestAVerifierDoesNotDependOnTheDNSLibrary(t *testing.T) {
 	out, err := exec.Command("go", "list", "-deps", "../client", "../cert", "../record", "../roster", "../seal").CombinedOutput()
 	if err != nil || strings.Contains(string(out), "miekg/dns") || !strings.Contains(string(out), "ark/cert") {

@@ -1,6 +1,7 @@
 package zonetext
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -27,13 +28,11 @@ func ListedPin(r *record.Record, target string) record.Tenure {
 	return record.Tenure{}
 }
 
-// ServerPin returns the tenure under which target must be held for r's NS records in it to be served, or zero if any will do.
-// A name that was claimed in format 1 could list no pins, so it is tied to the names that were also claimed in format 1.
+// ServerPin returns the tenure under which target must be held for r's NS records in it to be served. A record of format 1
+// can list no pins, and a writer may leave one out. Such a server must not pass to a later claim, so its pin is the tenure that all
+// claims of format 1 share.
 func ServerPin(r *record.Record, target string) record.Tenure {
-	if listed := ListedPin(r, target); !listed.IsZero() || r.HeldUnder() != record.Format1Tenure() {
-		return listed
-	}
-	return record.Format1Tenure()
+	return cmp.Or(ListedPin(r, target), record.Format1Tenure())
 }
 
 type pin struct {

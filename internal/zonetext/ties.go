@@ -27,9 +27,7 @@ func Ties(own, included *record.Record) (ties []Tie) {
 				continue
 			}
 			seen = append(seen, ref)
-			if pin := ServerPin(r, ref.Target); !pin.IsZero() {
-				ties = append(ties, Tie{ref.Text, ref.Target, pin})
-			}
+			ties = append(ties, Tie{ref.Text, ref.Target, ServerPin(r, ref.Target)})
 		}
 	}
 	return ties

@@ -68,6 +68,7 @@ These are in the order of their names.
 | [dns-memory-adds-up](dns-memory-adds-up.md) | A DNS gateway's bounds on memory added up to more than it is told to have |
 | [doh-large-answer-has-no-length](doh-large-answer-has-no-length.md) | `dig +https` got no answer that was over 4 kB |
 | [draft-delegates-to-a-free-name](draft-delegates-to-a-free-name.md) | A draft could delegate to a name server in a name that anybody could claim |
+| [drafted-server-passes-to-a-stranger](drafted-server-passes-to-a-stranger.md) | A name server in a Go program's draft passed to a stranger |
 | [draw-hides-the-need-for-a-vouch](draw-hides-the-need-for-a-vouch.md) | Nobody was asked for the vouch that a draw's window waited for |
 | [draw-window-lengthened](draw-window-lengthened.md) | The test of a change of roster during draws had been given a longer window |
 | [draws-move-a-debt-to-another-sponsor](draws-move-a-debt-to-another-sponsor.md) | A spell of draws gave a sponsor its spent quota back, out of an idle sponsor's |

@@ -15,6 +15,6 @@ A name that was released before the amendment has the same record before and aft
 | Take format 1 after such a release under revision 3 | Their next holders would get the names that are delegated into them |
 | Have a looked-up record remember its registry's format | It would only keep old programs running, and not those that read a record from a file |
 
-**What to do.** Amend the roster, which is a step of the upgrade. Until then, start the claim with `record.After` and the roster's `RecordFormat`. The wide check's owners now do that, and the plan goes on through the amendment.
+**What to do.** Amend the roster, which is a step of the upgrade. Until then, give the draft to `Client.Complete`, or start the claim with `record.After` and the roster's `RecordFormat`. The wide check's owners now do the second, and the plan goes on through the amendment.
 
 **The test.** `TestDraftClaimTakesAReleasedNameBeforeTheAmendment` in client is expected to fail. The one beside it shows the other way.

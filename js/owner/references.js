@@ -50,11 +50,10 @@ export function listedPin({ extensions }, target) {
 const isInclude = ({ text }) => text.startsWith('$INCLUDE ');
 
 /**
- * A name that was claimed in format 1 could list no pins, so its servers are tied to the names that were also claimed in format 1.
+ * A server with no pin must not pass to a later claim, so it is tied to the tenure that all claims of format 1 share.
  * @type {(record: NameRecord, reference: Reference) => string | null}
  */
-const pinOf = (record, reference) =>
-  listedPin(record, reference.target) ?? (!isInclude(reference) && heldUnder(record) === FORMAT_1_TENURE ? FORMAT_1_TENURE : null);
+const pinOf = (record, reference) => listedPin(record, reference.target) ?? (isInclude(reference) ? null : FORMAT_1_TENURE);
 
 /**
  * Returns the extensions of a record that is to have some data, and follows `from`. A reference that `from` has too keeps its pin, even
@@ -91,9 +90,9 @@ export async function lapsedServers(own, manager, lookUp) {
       if (!isInclude(reference) && target !== record.name && !ties.has(text)) ties.set(text, { target, pin: pinOf(record, reference) });
     }
   }
-  const targets = [...new Set([...ties.values()].filter(({ pin }) => pin).map(({ target }) => target))];
+  const targets = [...new Set([...ties.values()].map(({ target }) => target))];
   const now = await Promise.all(targets.map(async (target) => heldUnder(await lookUp(target))));
-  return [...ties].filter(([, { target, pin }]) => pin && pin !== now[targets.indexOf(target)]).map(([host]) => host);
+  return [...ties].filter(([, { target, pin }]) => pin !== now[targets.indexOf(target)]).map(([host]) => host);
 }
 
 /**

@@ -67,6 +67,15 @@ for (const format of [1, 2]) {
   });
 }
 
+test('a name server that its writer has not pinned does not pass to a later claim', async (t) => {
+  const { write, served } = registry(t);
+  await write('host.ark', 'ns A 192.0.2.1', 1);
+  await write('shop.ark', '@ NS ns.host.ark.\n@ NS ns.example.');
+  assert.deepEqual(await served('shop.ark'), ['NS ns.host.ark.', 'NS ns.example.']);
+  for (const text of [null, 'ns A 203.0.113.66']) await write('host.ark', text);
+  assert.deepEqual(await served('shop.ark'), ['NS ns.example.']);
+});
+
 test('a name is served with its manager’s records, until the manager’s name is released', async (t) => {
   const { write, served } = registry(t);
   await write('plan.ark', '@ MX 10 mail');

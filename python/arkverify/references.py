@@ -52,16 +52,15 @@ def manager_of(record: Struct, look_up: Callable[[str], Struct | None], held_sin
 
 def lapsed_servers(record: Struct, manager: Struct | None, look_up: Callable[[str], Struct | None]) -> list[str]:
     """Returns the name servers whose names are no longer held under their pins. Where both records have a server, the owner's pin counts."""
-    domain, pins = record.name.decode(), dict[str, tuple[str, bytes | None]]()
+    domain, pins = record.name.decode(), dict[str, tuple[str, bytes]]()
     for source in filter(None, [record, manager]):
-        # A name that was claimed in format 1 could list no pins, so it is tied to the names that were also claimed in format 1.
-        unlisted = FORMAT_1_TENURE if held_under(source) == FORMAT_1_TENURE else None
         for each in records_in(domain, source.data):
             target = ".".join(each.server.split(".")[-3:-1])
             if is_other_name(target, domain) and target != source.name.decode():
-                pins.setdefault(each.server, (target, listed_pin(source, target) or unlisted))
-    now = {target: held_under(look_up(target)) for target in {target for target, pin in pins.values() if pin}}
-    return [host for host, (target, pin) in pins.items() if pin and pin != now[target]]
+                # A server with no pin must not pass to a later claim, so it is tied to the tenure that all claims of format 1 share.
+                pins.setdefault(each.server, (target, listed_pin(source, target) or FORMAT_1_TENURE))
+    now = {target: held_under(look_up(target)) for target in {target for target, _ in pins.values()}}
+    return [host for host, (target, pin) in pins.items() if pin != now[target]]
 
 
 def served_records(record: Struct, manager: Struct | None, lapsed: list[str]) -> list[DNSRecord]:

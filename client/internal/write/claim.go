@@ -70,12 +70,9 @@ func (wr *Writer) Since(ctx context.Context, name string) (uint64, error) {
 	if err != nil {
 		return 0, &fault.RefusedError{Reason: err}
 	}
-	// The Client may not have heard of the amendment that brings format 2. A claim would wait for this lookup anyway.
-	isOld := func() bool { return wr.Verifier.Roster().Rules.RecordFormat() == record.Format1 }
-	if isOld() {
-		if _, err := wr.reader.LookupPatiently(ctx, record.RosterName); err != nil || isOld() {
-			return 0, err
-		}
+	// A claim would wait for this lookup anyway.
+	if format, err := wr.newestFormat(ctx); err != nil || format == record.Format1 {
+		return 0, err
 	}
 	seen, err := wr.sender.SeenCheckpoint(ctx, name)
 	if err != nil {

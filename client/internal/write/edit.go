@@ -15,11 +15,11 @@ import (
 func (wr *Writer) SignAndSave(
 	ctx context.Context, from *record.Record, next record.Content, keys ...record.Signer,
 ) (*Outcome, error) {
-	if from == nil && next.Version == 1 {
-		return wr.claimAny(ctx, next, keys)
-	}
-	if from == nil || next.Name != from.Name || next.Prev != from.Digest() {
+	if !follows(&next, from) {
 		return nil, &fault.RefusedError{Reason: record.ErrWrongParent}
+	}
+	if from == nil {
+		return wr.claimAny(ctx, next, keys)
 	}
 	signed, err := wr.sign(ctx, next, from, keys)
 	if err != nil {

@@ -9,28 +9,64 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// sign makes the version after from, in the registry's format. Wanted gives the name, the state that the name is to
-// have, and perhaps a claim's Since and the request's id, which is otherwise random.
-// References are pinned, unless the caller has
-// changed the extensions.
-func (wr *Writer) sign(
-	ctx context.Context, wanted record.Content, from *record.Record, keys []record.Signer,
-) (*record.Record, error) {
+// Complete is documented in package client.
+func (wr *Writer) Complete(ctx context.Context, from *record.Record, draft record.Content) (record.Content, error) {
+	if !follows(&draft, from) {
+		return record.Content{}, &fault.RefusedError{Reason: record.ErrWrongParent}
+	}
+	if _, err := wr.newestFormat(ctx); err != nil {
+		return record.Content{}, err
+	}
+	return wr.complete(ctx, draft, from)
+}
+
+// follows reports whether a draft is the version after from, which is nil for a first claim.
+func follows(draft *record.Content, from *record.Record) bool {
+	if from == nil {
+		return draft.Version == 1
+	}
+	return draft.Name == from.Name && draft.Prev == from.Digest()
+}
+
+// newestFormat returns the registry's format of records. The Client may not have heard of the amendment that brings format 2.
+func (wr *Writer) newestFormat(ctx context.Context) (_ record.Format, err error) {
+	if wr.Verifier.Roster().Rules.RecordFormat() == record.Format1 {
+		_, err = wr.reader.LookupPatiently(ctx, record.RosterName)
+	}
+	return wr.Verifier.Roster().Rules.RecordFormat(), err
+}
+
+// complete makes the version after from, in the registry's format. Wanted gives the name, the state that the name is to
+// have, and perhaps a claim's Since and the request's id, which is otherwise random. References are pinned, unless the
+// caller has changed the extensions.
+func (wr *Writer) complete(ctx context.Context, wanted record.Content, from *record.Record) (record.Content, error) {
 	next := record.After(wanted.Name, from, wr.Verifier.Roster().Rules.RecordFormat())
 	isPinned := !wanted.Extensions.Equal(next.Extensions)
 	next.Owner, next.Data, next.Memo, next.Extensions = wanted.Owner, wanted.Data, wanted.Memo, wanted.Extensions
 	if !isPinned {
 		if err := wr.pin(ctx, &next, from); err != nil {
-			return nil, &fault.RefusedError{Reason: err, RetryAfter: fault.RetryAfter(err)}
+			return record.Content{}, &fault.RefusedError{Reason: err, RetryAfter: fault.RetryAfter(err)}
 		}
 	}
 	if from == nil && next.Format == record.Format2 {
 		next.Since = wanted.Since
 	}
+	if next.Format == record.Format2 && !wanted.Request.IsZero() {
+		next.Request = wanted.Request
+	}
+	return next, nil
+}
+
+// sign completes what is wanted, and signs it.
+func (wr *Writer) sign(
+	ctx context.Context, wanted record.Content, from *record.Record, keys []record.Signer,
+) (*record.Record, error) {
+	next, err := wr.complete(ctx, wanted, from)
+	if err != nil {
+		return nil, err
+	}
 	if next.Format == record.Format1 {
 		keys, _ = record.Uniquely(keys...) // With no id, two requests for one change differ only if their signatures do.
-	} else if !wanted.Request.IsZero() {
-		next.Request = wanted.Request
 	}
 	signed, err := next.SignWith(wr.Verifier.ID(), from, keys...)
 	if err != nil {
