@@ -25,7 +25,7 @@ func Name(shard, shards int) string {
 	}
 }
 
-// IsName reports whether a name has the form of those.
+// IsName reports whether a name has the form of a shard's name for bills.
 func IsName(name string) bool {
 	return strings.HasPrefix(name, prefix) && strings.HasSuffix(name, suffix)
 }

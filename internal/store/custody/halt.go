@@ -6,10 +6,12 @@ import (
 	"github.com/ark-registry/ark/internal/store/members"
 )
 
-// NoteHalt must follow a halt of the data directory, so that the key runs from no other.
+// NoteHalt records that the operator has halted for a rescue, so that its key runs from no other directory. It must
+// follow the halt of the data directory.
 //
-// A directory without a log may stand in for a volume that is only absent. That one must not become an old copy, since the halt may be
-// called off. So the guard holds the halt for it, until it returns or another run begins. So does the memory, since the guard may be on that volume.
+// A directory without a log may only stand in for a volume that is not mounted. That volume must not become an old
+// copy, since the halt may be called off. So the rollback guard remembers the halt for it, until it returns or another
+// run begins. So does the machine's memory, since the guard may be on that volume too.
 func (d *Dir) NoteHalt() error {
 	if d.Verdict() == Current {
 		return d.Begin() // No copy from before the halt may pass for this directory.
@@ -24,8 +26,9 @@ func (d *Dir) rememberHalt(halted bool) error {
 	return d.storeMemo(func(m *memo) { m.halted = halted })
 }
 
-// settleHalt halts a directory that was absent when its key halted, and voids the survey of a halted one that has been restored, whose key
-// may have run since. Neither then has a survey that any plan was made from.
+// settleHalt deals with two cases as a directory is opened. It halts one that was absent when its key halted. And it
+// voids the survey of a halted one that has been restored, since its key may have run since. Neither then has a survey
+// that any plan was made from.
 func (d *Dir) settleHalt() error {
 	var halted error
 	switch d.Verdict() {

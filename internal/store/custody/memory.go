@@ -30,9 +30,9 @@ const MemoryVariable = "ARK_RUNTIME_DIR"
 
 func memoryDir() string { return cmp.Or(os.Getenv(MemoryVariable), "/dev/shm") }
 
-// Boot names the memory that holds the notes, from one boot of the machine to the next. An operator takes a request to rejoin that has
-// this name for its own. Containers share their host's boot and not their notes, so the name also covers the notes' directory.
-// Where no notes are kept, each call gives a new name.
+// Boot returns a name for the machine's memory that holds the notes, which changes at each boot. An operator recognises
+// its own requests to rejoin by it. Containers share their host's boot and not their notes, so the name also covers the
+// notes' directory. Where no notes are kept, each call gives a new name.
 func (p Paths) Boot() (name record.Digest) {
 	dir := filepath.Dir(p.Memory)
 	if !inMemory(dir) || bootID() == (record.Digest{}) {
@@ -44,12 +44,12 @@ func (p Paths) Boot() (name record.Digest) {
 
 var memoFormat = disk.Format{Kind: "memo", Version: 1}
 
-// A Trust is what speaks for a log. That a log is the one which the last run left is not enough, since that run may have begun on an
-// old one.
+// A Trust says what evidence there is that a log is the key's newest. That it is the one which the last run left is not
+// enough, since that run may have begun on an old one.
 type Trust uint64
 
 const (
-	// Doubted means that nothing does.
+	// Doubted means that there is no such evidence.
 	Doubted Trust = iota
 	// Declared means that a person began this log, or gave it to a new key, and so said that the key has signed nothing that it lacks.
 	// That is easily said twice, so it holds only until the key's peers are seen to have begun without it.
@@ -73,7 +73,7 @@ type memo struct {
 	earlierRun uint64
 	trust      Trust
 	grant      Grant
-	granted    uint64 // 0 if there is no grant, pending if it is only that, and otherwise any other number
+	granted    uint64 // 0 if there is no grant, the constant pending for a request that has none yet, and otherwise any other number
 	hasRun     bool   // some log of the key's has been Intact in this boot
 	halted     bool   // the key has halted on a directory that may only have stood in for its own
 }
@@ -101,7 +101,7 @@ func (m memo) describes(r *records) bool {
 	return ofThisRun && !r.stampDamaged && m.segment+m.size > 0 && r.reaches(m.position) && !differ(m.born, r.segments[m.segment].born)
 }
 
-// accuses reports whether a note shows that the directory has been put back. One that only a person's declaration has left does not,
+// accuses reports whether a note shows that the directory has been put back. A note that is only Declared never does,
 // since a key may be prepared in several places.
 func (m memo) accuses(r *records) bool {
 	if m.trust == Declared || r.stampDamaged {
@@ -118,15 +118,17 @@ type memoFile struct {
 
 func keyInName(key record.PublicKey) string { return fmt.Sprintf("%.16x", key[:]) }
 
-// For returns the paths for a command that has the operator's key. Its notes then count for every other such command, whoever runs that
-// and owns the data. Root would otherwise miss the operator's note once a disk has been replaced, since the new directory is root's.
+// For returns the paths for a command that has the operator's key. Its notes then count for every other such command,
+// whichever user runs that and owns the data. Root would otherwise miss the operator's note once a disk has been
+// replaced, since the new directory is root's.
 func (p Paths) For(key record.PrivateKey) Paths {
 	seed := key.Seed()
 	p.secret = record.Sum(append([]byte("ark/note-in-memory\x00"), seed[:]...))
 	return p
 }
 
-// seal ends the names of one user's notes. Only a holder of the key can work it out, and no other user gains by copying it.
+// seal returns the suffix of the file names of one user's notes, which shows that the user had the key. Only a holder
+// of the key can work it out, and no other user gains by copying it.
 func (p Paths) seal(user int) string {
 	mac := hmac.New(sha256.New, p.secret[:])
 	fmt.Fprint(mac, user)
@@ -198,8 +200,8 @@ func (p Paths) forgetMemos(key record.PublicKey, but string) {
 	}
 }
 
-// checkAlone returns disk.ErrInUse if a process has any note of the key's open, but for one. The guard's lock cannot show that of a process
-// with another keep.
+// checkAlone returns disk.ErrInUse if any process has a note of the key's open, other than the one named. The rollback
+// guard's lock would not show a process that uses another guard.
 func (p Paths) checkAlone(key record.PublicKey, but string) error {
 	for _, f := range p.memoFiles() {
 		if f.key == keyInName(key) && f.path != but && isHeld(f.path) {
@@ -263,7 +265,7 @@ func (d *Dir) writeMemo(file *os.File) error {
 	return err
 }
 
-// beginMemo must come before a directory is stamped.
+// beginMemo updates the note in memory for a new run. It must come before the directory is stamped.
 func (d *Dir) beginMemo(next progress) error {
 	return d.storeMemo(func(m *memo) { m.progress, m.earlierRun, m.halted = next, d.records.stamp.run, false })
 }
@@ -280,7 +282,8 @@ func (d *Dir) storeMemo(change func(*memo)) error {
 	return d.changeMemo(change)
 }
 
-// changeMemo fails only if a note is left that says too much, so the operator must then stop.
+// changeMemo rewrites the note in memory. It fails only if that leaves a note which claims more than is true, so the
+// operator must then stop.
 func (d *Dir) changeMemo(change func(*memo)) error {
 	d.memoLock.Lock()
 	defer d.memoLock.Unlock()
@@ -309,10 +312,11 @@ func (d *Dir) Grant() *Grant {
 	return &Grant{d.memo.grant.Roster, d.memo.grant.Nonce, d.memo.granted == pending}
 }
 
-// NoteProven notes that the operator is proven by a grant, or with nil that it has ceased to be. Its log stays the last that it wrote.
+// NoteProven notes that the operator is proven by a grant, or with nil that it has ceased to be. Its log still counts
+// as the last that it wrote.
 //
-// A vouch says that the key has run nowhere else so far. An operator ceases to be proven when that may no longer be so, and it could
-// then vote in a spare's life on an old word. So the vouch ends with the grant.
+// Ceasing to be proven also ends an administrator's vouch. That said that the key had run nowhere else, which may no
+// longer be so, and the operator could otherwise vote in a spare's life on an old word.
 func (d *Dir) NoteProven(grant *Grant) error {
 	return d.changeMemo(func(m *memo) {
 		switch {

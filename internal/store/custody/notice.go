@@ -18,7 +18,8 @@ import (
 
 var heededFormat = disk.Format{Kind: "heeded", Version: 1} // in the data directory
 
-// PostNotice must follow NoteHalt. It does nothing for a directory that has its log.
+// PostNotice posts the notice of a halt beside the configuration. It must follow NoteHalt, and does nothing for a
+// directory that has its log.
 func (d *Dir) PostNotice() error {
 	if d.Verdict() == Current || d.records.Notice == "" {
 		return nil

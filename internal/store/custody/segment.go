@@ -25,7 +25,8 @@ func (d *Dir) Open(name string) (disk.File, error) {
 	return &segment{File: f, dir: d, position: position{segment: first, born: birth(filepath.Join(d.records.Data, name))}}, nil
 }
 
-// forgetLogIfGone must come before a log is begun afresh. After a crash, the notes of the one before would otherwise accuse it.
+// forgetLogIfGone clears the notes of a log that is no longer there. It must come before a log is begun afresh, or
+// after a crash those notes would accuse the new one.
 func (d *Dir) forgetLogIfGone() error {
 	names, err := d.List()
 	if err != nil || slices.ContainsFunc(names, func(name string) bool { _, ok := wal.Segment(name); return ok }) {

@@ -11,7 +11,7 @@ import (
 
 var pausedFormat = disk.Format{Kind: "paused", Version: 1} // in the guard
 
-// A pause is the progress of the directory that has given way, and the key that it gave way to.
+// A pause saves the rollback guard's note of a directory while another key runs, with that other key.
 type pause struct {
 	progress
 	to record.PublicKey
@@ -22,7 +22,8 @@ func (p *pause) Code(c *codec.Codec) {
 	p.to.Code(c)
 }
 
-// resume has the directory that gave way judged by its own progress. It also finds which note, if any, a start would displace.
+// resume restores the saved note of a directory that had given way to another key, so that it is judged by its own
+// progress. It also finds which note, if any, a start would now displace.
 func (r *records) resume(key record.PublicKey) {
 	switch {
 	case r.awaitsFirstStart(key), r.startWasCutShort():
@@ -37,8 +38,9 @@ func (r *records) startWasCutShort() bool {
 	return r.stamp.run > r.progress.run && !r.stamp.moving && r.progress.born != 0 && r.progress.born != r.segments[r.progress.segment].born
 }
 
-// notePause must come before the guard's progress is replaced. Any other key's start ends a pause, since it may be the key that gave way,
-// whose directory then lacks what it signs.
+// notePause saves the rollback guard's note of another key's directory, and must come before that note is replaced. A
+// start by any third key ends the pause, since that may be the key that gave way, whose directory would then lack what
+// it signs.
 func (d *Dir) notePause() error {
 	r := d.records
 	switch {

@@ -12,7 +12,7 @@ const (
 	Unfinished
 	// Copied means that its log is not the one that was last written.
 	Copied
-	// Current means that nothing accuses its log. Whether anything speaks for that is a matter of Trust.
+	// Current means that nothing shows its log to be old. Trust says whether anything shows it to be the newest.
 	Current
 )
 
@@ -23,7 +23,8 @@ type Finding struct {
 	HasLog   bool
 	// Left is set from MoveOut until MoveIn, whatever the verdict.
 	Left bool
-	// RanUnder is the newest roster that the key knew when it last started with this keep, or 0 if it never has.
+	// RanUnder is the newest roster that the key knew when it last started with this rollback guard, or 0 if it never
+	// has.
 	RanUnder uint64
 	// RanSinceBoot is set if the note in memory shows that the key has been trusted on this machine, whatever has become of its log.
 	RanSinceBoot bool

@@ -17,11 +17,12 @@ import (
 const (
 	// longRead is the length from which a read is taken to be one of a pass through the whole file.
 	longRead = 4096
-	// releaseEvery is how many bytes of such a pass may count as the process's own memory. They stay in the system's cache.
+	// releaseEvery is after how many bytes of such a pass they are unmapped from the process, so that they cease to
+	// count as its own memory. They stay in the system's cache.
 	releaseEvery = 512 << 10
 )
 
-// A mapping has a file twice: for short reads, and for long ones, ahead of which the system reads.
+// A mapping maps a file twice: once for short reads, and once for long ones, ahead of which the system reads.
 type mapping struct {
 	short, long []byte
 	passed      atomic.Int64
@@ -85,7 +86,7 @@ func (m *mapping) Close() error {
 	return nil
 }
 
-// Room is for the function of that name.
+// Room returns how many more bytes the directory can take.
 func (d *Dir) Room() int64 {
 	var system unix.Statfs_t
 	if unix.Statfs(d.dir.Name(), &system) != nil {

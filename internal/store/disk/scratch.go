@@ -56,7 +56,7 @@ func (s *scratch) Open(name string) (_ File, err error) {
 
 func (s *scratch) List() ([]string, error) { return slices.Sorted(maps.Keys(s.files)), nil }
 
-// Room says that there is none, so that no memory goes to files that the ledger can do without.
+// Room says that there is none, so that the ledger makes no optional files, which here would take memory.
 func (s *scratch) Room() int64 { return 0 }
 
 func (s *scratch) Rename(from, to string) error {

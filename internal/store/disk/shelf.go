@@ -70,7 +70,7 @@ func (s *Shelf) keep(name string, f *shelved) {
 	if s.most == 0 || s.files[name] != nil {
 		return
 	}
-	for other := range s.files { // The order is random, which suits reads that are.
+	for other := range s.files { // Evict any file. The map's order is random, and so are the reads.
 		if len(s.files) < s.most {
 			break
 		}

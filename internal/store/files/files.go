@@ -26,8 +26,8 @@ func CreateFrom(path string, fill func(io.Writer) error, perm os.FileMode) error
 	return writeFrom(path, fill, perm, placeUnlessTaken)
 }
 
-// placeNew returns a way to give a file a name that is not taken. A hard link does that in one step, but the FAT of a USB stick has
-// none. There the name is first taken by an empty file, which a crash may leave behind.
+// placeNew returns a function that gives a file a name unless that is taken. A hard link does that in one step, but the
+// FAT of a USB stick has none. There the name is first taken by an empty file, which a crash may leave behind.
 func placeNew(link func(from, to string) error) func(from, to string) error {
 	return func(from, to string) error {
 		if err := link(from, to); err == nil || errors.Is(err, os.ErrExist) {

@@ -7,8 +7,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// renameUnlessTaken renames a directory within parent. A plain rename would replace an empty directory that another command has
-// just made, and may hold a lock on. It is used only on a file system that has nothing better.
+// renameUnlessTaken renames a directory within parent, unless the new name exists. A plain rename would replace an
+// empty directory that another command has just made, and may hold a lock on. So that is used only on a file system
+// that has nothing better.
 func renameUnlessTaken(parent *os.Root, from, to string) error {
 	dir, err := parent.Open(".")
 	if err != nil {

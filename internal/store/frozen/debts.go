@@ -9,7 +9,8 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// Debts say how far each seat's allowance is from full. A restart has no state of the executor, so a marker carries them over.
+// Debts say how far each seat's allowance is from full. A rescue restarts a shard with no state of the executor, so a
+// marker carries them over.
 type Debts [roster.MaxSeats]uint64
 
 // Times are the agreed time, in milliseconds, and that at which the allowances were last filled, in seconds. A marker carries them over too, so
@@ -31,7 +32,7 @@ func (r Rescue) TimesMarker(registry record.Digest, times Times) (*record.Record
 	return r.markerOf(registry, timesKey, times)
 }
 
-// DebtsIn returns those that the rescue has carried over into a ledger.
+// DebtsIn returns the debts that the rescue has carried over into a ledger.
 func (r Rescue) DebtsIn(l *ledger.Ledger) (Debts, error) { return valueIn[Debts](r, l, debtsKey) }
 
 // TimesIn is the same for the times.

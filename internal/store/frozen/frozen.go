@@ -16,7 +16,8 @@ import (
 // thief. So operators still take no record in one until they are shown its certificate, or until each possible owner has released the
 // marker that it was given, which is called a thaw token.
 
-// Some is in a restart that has frozen anything. Without it, no write has to be looked up.
+// Some is the key of a marker in every restart that has frozen anything. Without that marker, no write has to be
+// checked against the frozen slots.
 const Some Key = "some"
 
 // Slot returns the key that freezes every record of a slot which follows one record. That is the zero digest for version 1.
@@ -30,8 +31,9 @@ func single(r *record.Record) Key { return Key("record " + r.Digest().String()) 
 // ThawToken returns the key of one of the thaw tokens in a Slot. They are numbered from 0.
 func ThawToken(slot Key, number int) Key { return Key(fmt.Sprintf("stake %d %s", number, slot)) }
 
-// belated returns what stands for a Slot in the thaw tokens that a later rescue gave, if the one that froze it gave none. The first is the
-// owner's, and the rest are the seats'. The slot thaws once the owner and a quorum have released theirs.
+// belated returns the key for thaw tokens that a later rescue has given in a Slot, because the rescue that froze it
+// gave none. The first token is the owner's, and the rest are the seats'. The slot thaws once the owner and a quorum
+// have released theirs.
 func belated(slot Key) Key { return "belated " + slot }
 
 // thawTokenGiven is the version at which a thaw token has its holder. Any next version gives the thaw token up, since only the holder can sign one.
@@ -41,7 +43,7 @@ const thawTokenGiven = 2
 type Set struct {
 	newest  func(record.NameHash) cert.Leaf
 	size    roster.Size
-	rescues []Rescue // that have frozen anything, oldest first
+	rescues []Rescue // those that have frozen anything, oldest first
 	last    uint64   // the version of the last rescue
 }
 
@@ -112,7 +114,7 @@ func (s Set) Since(r *record.Record) uint64 {
 // A Proof is a record that is known to have been saved before a rescue.
 type Proof struct {
 	Record *record.Record
-	rescue uint64 // the first that followed
+	rescue uint64 // the first rescue that followed it
 }
 
 // Thaws reports whether a proof lets a frozen record in. One from before an earlier rescue does not, since that rescue has given it up.

@@ -31,7 +31,7 @@ type Rescue struct {
 	Shard, Shards int
 }
 
-// Name returns that of a key's marker: the first in a series that falls in the shard.
+// Name returns the name of a key's marker: the first in a series that falls in the shard.
 func (r Rescue) Name(key Key) string {
 	for try := 0; ; try++ {
 		sum := sha256.Sum256(fmt.Appendf(nil, "ark/marker\x00%d %d %s", r.Version, try, key))

@@ -37,7 +37,8 @@ func Dir(root string, registry record.Digest) string {
 	return filepath.Join(root, registry.String()[:16])
 }
 
-// CheckWritable returns why changes could not be stored under root. It leaves nothing behind, not even a directory.
+// CheckWritable returns why changes could not be stored under root, or nil if they could. It leaves nothing behind, not
+// even a directory.
 func CheckWritable(root string, registry record.Digest) error {
 	dir := Dir(root, registry)
 	for _, err := os.Lstat(dir); errors.Is(err, os.ErrNotExist) && dir != filepath.Dir(dir); _, err = os.Lstat(dir) {

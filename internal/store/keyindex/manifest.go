@@ -7,8 +7,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// Pebble cannot go on after a failed write of its manifest. Unless that ends the process, it repeats the flush for ever, even within Open.
-// So a manifestGuard tells only the store of such a failure, which then gives the index up. The file is left as a crash would leave it.
+// A manifestGuard hides failed writes of the manifest from Pebble, and tells the store instead, which then gives the
+// index up. Pebble cannot go on after such a failure: unless it ends the process, it repeats the flush for ever, even
+// within Open. The file is left as a crash would leave it.
 type manifestGuard struct {
 	vfs.FS
 	fail func(error)

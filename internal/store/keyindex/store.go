@@ -39,7 +39,7 @@ type store struct {
 	usage   func() (vfs.DiskUsage, error)
 	mark    ledger.Mark
 	unsaved int
-	// sound ends with the first failure of the database, wherever that is met, or when the server stops.
+	// sound is cancelled at the first failure of the database, wherever that is met, or when the server stops.
 	sound context.Context
 	fail  context.CancelCauseFunc
 }
@@ -60,7 +60,8 @@ func openStoreOn(ctx context.Context, fs vfs.FS, dir string) (_ *store, err erro
 	s.sound, s.fail = context.WithCancelCause(ctx)
 	s.db, err = pebble.Open(dir, &pebble.Options{
 		DisableWAL: true, FormatMajorVersion: pebble.FormatNewest, MemTableSize: 4 * saveBytes, MaxOpenFiles: 128,
-		// A write that Pebble stalls cannot be called off, and on a full disk would never end. So commit does the waiting.
+		// Never let Pebble stall a write, since that cannot be called off, and on a full disk would never end. commit
+		// does the waiting instead.
 		MemTableStopWritesThreshold: 1000, L0StopWritesThreshold: 1000,
 		Logger: logger{s.fail}, FS: manifestGuard{fs, s.fail},
 		EventListener: &pebble.EventListener{

@@ -52,8 +52,9 @@ func RecallRosters(guard, data disk.FS, v *cert.Verifier) error {
 	return nil
 }
 
-// wasEmpty reports whether a damaged file of rosters is recognisably one with no change, which earlier builds stored beside their
-// evidence. A file that is cut off before its checksum could have been either kind, and so does not count.
+// wasEmpty reports whether a damaged file of rosters is recognisably one with no change in it, which earlier releases
+// stored beside their evidence. A file that is cut off before its checksum could have had changes, and so does not
+// count.
 func wasEmpty(fs disk.FS) bool {
 	file, err := fs.Open(rostersFormat.Kind)
 	if err != nil {
@@ -78,7 +79,7 @@ func wasEmpty(fs disk.FS) bool {
 	return countsNone || agreeing >= tellingBytes
 }
 
-// tellingBytes is in how many bytes two checksums never agree by chance.
+// tellingBytes is so many bytes that two checksums never agree in them by chance.
 const tellingBytes = 8
 
 // KeepRosters durably stores all the changes of roster since the genesis in the rollback guard.

@@ -22,7 +22,7 @@ var ErrHalted = errors.New(`this operator has halted for a rescue. Run "ark resc
 // A HaltNote says which halt a directory is in.
 type HaltNote struct {
 	Nonce  [16]byte
-	Survey record.Digest // of the last that it has given
+	Survey record.Digest // the digest of the last survey that it has given
 }
 
 // Code reads or writes the binary layout.

@@ -20,7 +20,8 @@ import (
 
 var (
 	rostersFormat = disk.Format{Kind: "rosters", Version: 2, MaxSize: 256 << 20}
-	// Version 3 is there to be refused by the builds that speak version 2 of the protocol. See journal/bugs/going-back.md.
+	// The version is 3 so that releases which speak version 2 of the protocol refuse the directory. See
+	// journal/bugs/going-back.md.
 	evidenceFormat = disk.Format{Kind: "evidence", Version: 3, Alike: 2}
 )
 

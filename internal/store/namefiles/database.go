@@ -27,7 +27,7 @@ const (
 	stalledAfter = 5 * time.Second
 	// patience bounds the wait of a process that cannot abandon the file, and the wait for another's copy.
 	patience     = 30 * time.Second
-	maxMoves     = 10 // to another generation, during one transaction
+	maxMoves     = 10 // how often one transaction may move on to another generation
 	maxReaders   = 8
 	pollInterval = 2 * time.Millisecond
 )
@@ -41,7 +41,8 @@ type database struct {
 
 	// readers bounds the transactions that are open. With thousands, they spend their time queueing for bbolt's own locks.
 	readers chan struct{}
-	// changing is held to begin or end a lease. If all who found no lease queued for mu, each of them would wait out a commit.
+	// changing is held to begin or end a lease. If all who found no lease queued for mu instead, each of them would
+	// wait out a commit.
 	changing sync.Mutex
 
 	mu           sync.RWMutex // each transaction holds it for reading
@@ -51,7 +52,7 @@ type database struct {
 	writable     bool         // there has been a write, so every lease is for writing
 	expiry       *time.Timer
 	queueIsStuck bool // the last wait for the lock of the queue was in vain
-	reloaded     bool // before the first write
+	reloaded     bool // the file has been read afresh from the disk, as it must be before the first write
 }
 
 // transact runs do in a transaction. A read of a database that does not exist does nothing.
@@ -137,12 +138,13 @@ func guard(do func() error) (err error) {
 	return do()
 }
 
-// The locks that are no name's.
+// These locks belong to no name: one for the queue of processes, and one for making a copy.
 const queueLock, copyLock = "", "/"
 
 func (d *database) open() error {
-	// Whoever waits for the database holds this lock, so a busy process cannot take one lease after another. It is only for fairness.
-	// A reader of a directory that cannot be written goes without, and so does everybody while its holder is suspended.
+	// A process holds the queue's lock while it waits for the database, so a busy one cannot take one lease after
+	// another. This is only for fairness. A reader of a directory that cannot be written goes without, and so does
+	// everybody while the lock's holder is suspended.
 	wait := 10 * lease
 	if d.queueIsStuck {
 		wait = 0

@@ -12,13 +12,16 @@ import (
 	"github.com/ark-registry/ark/internal/store/files"
 )
 
-// A process that is suspended, as by Ctrl-Z, keeps its lock on the database, and nobody can take that away. So the others abandon the
-// file: they mark it, and go on in a copy. Each copy is a generation, and the first one with no mark is the database. Marks are empty
-// files, and are never removed, so a process that wakes after any time can tell that it has been left behind.
+// A generation is one copy of the database.
 //
-// A transaction begins only if its file has no mark, and a write counts only if there is none afterwards either. A copy begins after the
-// mark, so it has every write that counts. The sleeper may wake and finish one transaction during the copy. That leaves the copy whole,
-// since bbolt overwrites no page of the transaction before, and writes the header last, which the copy reads first.
+// A process that is suspended, as by Ctrl-Z, keeps its lock on the database, and nobody can take that away. So the
+// others abandon the file: they mark it, and go on in a copy. The first generation with no mark is the database. Marks
+// are empty files, and are never removed, so a process that wakes after any time can tell that it has been left behind.
+//
+// A transaction begins only if its file has no mark, and a write counts only if there is none afterwards either. A copy
+// begins after the mark, so it has every write that counts. The sleeper may wake and finish one transaction during the
+// copy. That leaves the copy whole, since bbolt overwrites no page of the transaction before, and writes the header
+// last, which the copy reads first.
 type generation struct {
 	dir    string
 	number int
@@ -67,8 +70,8 @@ func (g generation) reload() error {
 // roomIn is replaced in a test.
 var roomIn = disk.RoomIn
 
-// fitsTwice reports whether the disk has room for a copy of the file. A mark is for good, so one that no copy could follow would shut
-// everybody out, even after the sleeper had woken.
+// fitsTwice reports whether the disk has room for a copy of the file. A mark cannot be undone, so marking a file that
+// could not be copied would shut everybody out, even after the sleeper had woken.
 func (g generation) fitsTwice() bool {
 	dir, err := os.Open(g.dir)
 	if err != nil {
@@ -83,7 +86,8 @@ func (g generation) abandon() error {
 	return allowExisting(files.CreateFrom(g.mark(), giveToDirsOwner, 0o600))
 }
 
-// inherit gives a generation after the first its file, unless it has one, and removes the file of the one before.
+// inherit copies the file of the generation before into this one, unless that has been done, and removes the older
+// file.
 func (g generation) inherit() error {
 	before := generation{g.dir, g.number - 1}.path()
 	err := files.CreateFrom(g.path(), func(temp io.Writer) error {

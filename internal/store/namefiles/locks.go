@@ -53,7 +53,7 @@ func (l *locks) resolve() (string, error) {
 	return l.resolved, err
 }
 
-// try returns nil if somebody else has the lock.
+// try takes a lock without waiting. It returns nil if somebody else has it.
 func (l *locks) try(name string) (unlock func(), _ error) {
 	dir, err := l.resolve()
 	if err != nil {

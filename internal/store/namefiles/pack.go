@@ -107,7 +107,8 @@ func (p *pack) commit(changes ...packedFile) error {
 	return b.err
 }
 
-// write goes in the order of the keys. The database splits a page only at the commit, so any other order takes quadratic time.
+// write applies the batch in the order of its keys. The database splits a page only at the commit, so any other order
+// takes quadratic time.
 func (b *batch) write(tx *bbolt.Tx) error {
 	index, larges := tx.Bucket(indexBucket), tx.Bucket(largeBucket)
 	larges.FillPercent = 1

@@ -56,7 +56,7 @@ func (p *preload) find(name, file string) (data []byte, isKnown bool) {
 	return nil, false
 }
 
-// mayBeLoose returns a test of whether a name may have a directory, for a caller that will ask about so many.
+// mayBeLoose returns a test of whether a name may have loose files. It is told for how many names it will be asked.
 func (s *Store) mayBeLoose(names int) func(name string) bool {
 	if names >= preloadStep {
 		if entries, err := os.ReadDir(s.dir); err == nil || errors.Is(err, fs.ErrNotExist) {
