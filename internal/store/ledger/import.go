@@ -73,17 +73,6 @@ func (im *Import) add(r *record.Record) error {
 // EndPage has the next record begin a page. It is for tests, which so get many segments from few records.
 func (im *Import) EndPage() { im.binder.close() }
 
-// Has reports whether a name has been added. If it cannot tell, the import fails.
-func (im *Import) Has(name record.NameHash) bool {
-	var e tree.Entry
-	if im.tree != nil {
-		var err error
-		e, err = im.tree.Get(name)
-		im.err = cmp.Or(im.err, err)
-	}
-	return e.Place != 0
-}
-
 func (im *Import) flush() error {
 	pages := im.binder.pages
 	im.binder.pages = nil
