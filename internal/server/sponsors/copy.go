@@ -86,7 +86,7 @@ func (k *Keeper) CopyBills(from Source) error {
 		return unlessNotReady(err)
 	}
 	next := &head{from.Seat, at.Time, items[0].Version(), executor.BillsOf(from.Snapshot.ExecutorState)}
-	if err := k.copyVolumes(from.Ledger, name, k.copied.versions, next.versions); err != nil {
+	if err := k.copyVolumes(from.Ledger, name, k.stillTrue(from.Ledger), next.versions); err != nil {
 		return unlessNotReady(err)
 	}
 	if !bytes.Equal(next.toTheHour(), k.copied.toTheHour()) {
@@ -94,8 +94,21 @@ func (k *Keeper) CopyBills(from Source) error {
 			return err
 		}
 	}
-	k.copied = next
+	k.copied, k.lastSheet = next, items[0].Record
 	return nil
+}
+
+// stillTrue returns how many of the copied versions need not be checked again. A rescue that this operator has had no part in can put
+// other sheets in their place while it runs, and its statements would then bill claims that were lost.
+func (k *Keeper) stillTrue(l *ledger.Ledger) uint64 {
+	if k.lastSheet == nil {
+		return 0
+	}
+	kept, err := l.History(k.lastSheet.Slot(), 1)
+	if err != nil || len(kept) == 0 || kept[0].Digest() != k.lastSheet.Digest() {
+		return 0
+	}
+	return k.lastSheet.Version
 }
 
 func unlessNotReady(err error) error {

@@ -8,6 +8,7 @@ import (
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/core/admission"
 	"github.com/ark-registry/ark/internal/lab/faultfs"
+	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/store/bills"
 	"github.com/ark-registry/ark/internal/store/ledger/ledgertest"
 	"github.com/ark-registry/ark/record"
@@ -34,6 +35,23 @@ func TestTheCopyHasEachSheetOnceAcrossItsVolumes(t *testing.T) {
 		s := must(ReadStatement(guard, Query{To: midnight.Add(1000 * time.Hour)}))
 		if want := (Line{Name: Public, Won: copied, Units: copied * (copied - 1) / 2}); s.Lines[0] != want {
 			t.Errorf("%d sheets come to %+v", copied, s.Lines)
+		}
+	}
+}
+
+// The operator has stayed out of a rescue, and runs on. The rescue has given up claims that its sheet had counted.
+func TestTheCopyGivesUpASheetWithTheLedger(t *testing.T) {
+	g, guard, name := ledgertest.New(t, 1), faultfs.NewMemory(), bills.Name(0, 1)
+	k := NewKeeper(guard, Saved{})
+	for step, won := range []uint64{7, 3} {
+		sheet := bills.Sheet{Begins: uint64(midnight.Unix())}
+		sheet.Seats[0] = []bills.Line{{Won: won}}
+		l, now := g.Open(faultfs.NewMemory()), midnight.Add(25*time.Hour+time.Duration(step)*time.Minute)
+		u := must(l.PrepareAt(must(sheet.Records(g.Verifier.ID(), name, cert.Leaf{})), uint64(now.UnixMilli())))
+		must(0, l.Commit(u, g.Certify(&u.Checkpoint)))
+		must(0, k.CopyBills(Source{Name: name, Ledger: l, Snapshot: &wire.Snapshot{Checkpoint: l.Checkpoint()}}))
+		if s := must(ReadStatement(guard, thatDay)); len(s.Lines) != 1 || s.Lines[0].Won != won {
+			t.Errorf("the ledger has %d claims, and the statement %+v", won, s.Lines)
 		}
 	}
 }

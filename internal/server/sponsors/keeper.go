@@ -63,6 +63,8 @@ type Keeper struct {
 	names  map[record.PublicKey]string
 	saved  *Saved // what it has last stored, or nil
 	copied *head  // the head that it has last written, or nil
+	// lastSheet is the newest record that the volumes had then, or nil. It shows whether the ledger has given any of them up since.
+	lastSheet *record.Record
 }
 
 // NewKeeper returns a Keeper that writes to a directory, and goes on from what was loaded there.
