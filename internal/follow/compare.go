@@ -7,16 +7,18 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// A forged branch may have the length and the operators of the true one, so that nothing else which an honest server
-// says would show it up. Every connection that lasts therefore compares the unproven changes with its server's. The
-// whole chain from every server of every shard would fill a slow link.
+// Retired keys can forge a branch of the chain of rosters with the same length and operators as the true one. No
+// ordinary reply of an honest server would expose that. So every lasting connection begins by comparing its server's
+// changes of roster with the unproven ones, which are those that did not come with the genesis file. To fetch the whole
+// chain from every server of every shard would fill a slow link, so a Comparison asks for less.
 
-// A Comparison asks for the last two changes alone, whose hash links cover the earlier ones, and for all the unproven
-// ones only if those two are not the Verifier's. The zero value has not begun. It is not safe for concurrent use.
+// A Comparison checks a server's chain of rosters against the Verifier's. It asks for the last two changes, whose hash
+// links cover the earlier ones. Only if those differ from the Verifier's does it ask for all the unproven changes. The
+// zero value has not begun. It is not safe for concurrent use.
 type Comparison struct {
 	follower Follower
 	id       uint64
-	from     *roster.Roster // with which the reply should begin; nil if all the unproven changes have been asked for
+	from     *roster.Roster // the roster with which the reply should begin; nil if all the unproven changes have been asked for
 	again    bool           // the first reply showed no agreement, and the second has yet to come
 }
 
@@ -29,15 +31,16 @@ func (f Follower) Compare(nextID func() uint64) (Comparison, *wire.GetRosters) {
 	}
 	id := nextID()
 	c, request := Comparison{follower: f, id: id}, f.Unproven(id)
-	linksCoverAll := v.LastRescue() <= handed // They do not cover the checkpoints at which a rescue restarts.
+	linksCoverAll := v.LastRescue() <= handed // Hash links do not cover the checkpoints at which a rescue restarts.
 	if from := v.RosterAt(newest - 1); from != nil && from.Version() > handed && linksCoverAll {
 		c.from, request.After = from, from.Version()
 	}
 	return c, request
 }
 
-// Again must be shown each list that arrives. If that is the first reply, and fails to show that the chains agree up to
-// its start, it returns the request to send, and the list is to be dropped. Otherwise the list is to be taken.
+// Again must be given each list of changes that arrives. If the list is the first reply, and does not show that the two
+// chains agree up to its start, Again returns a second request. The caller must then send that and drop the list. If
+// Again returns nil, the caller takes the list.
 func (c *Comparison) Again(m *wire.Rosters) *wire.GetRosters {
 	if m.ID != c.id {
 		return nil
@@ -49,17 +52,17 @@ func (c *Comparison) Again(m *wire.Rosters) *wire.GetRosters {
 	return c.follower.Unproven(c.id)
 }
 
-// HoldsBack reports whether a message must wait for the second reply. Otherwise a request could end with what a forger
-// has said, although an honest server had been heard.
+// HoldsBack reports whether a message must wait until the Comparison's second reply has come. Otherwise a request could
+// finish with a forger's answer, while an honest server was about to expose the forgery.
 func (c *Comparison) HoldsBack(m wire.Message) bool {
 	list, isList := m.(*wire.Rosters)
 	isReply := isList && list.ID == c.id
 	return c.again && !isReply
 }
 
-// A Source is a connection over which a mirror asks for the changes again and again. It begins with a Comparison. It
-// then asks for all that this connection has not shown yet, whatever other servers have, so that a forger gains nothing
-// by making its branch the longer. It is safe for concurrent use.
+// A Source is a connection over which a mirror polls for changes of roster. It begins with a Comparison. After that it
+// asks for every change that this connection has not yet shown, even if other servers have. So a forger cannot hide the
+// true branch by making its own longer. It is safe for concurrent use.
 type Source struct {
 	follower Follower
 	send     func(wire.Message)
@@ -78,8 +81,8 @@ func (f Follower) Source(send func(wire.Message)) *Source {
 	return &Source{follower: f, send: send, lastID: firstID}
 }
 
-// Ask sends the next request. If the Verifier has gone over to another branch, the connection's earlier lists were not
-// held against that one, so it compares anew.
+// Ask sends the next request for changes. If the Verifier has switched to another branch, Ask begins a new Comparison,
+// since the connection's earlier lists were compared with the old branch.
 func (s *Source) Ask() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -94,8 +97,9 @@ func (s *Source) Ask() {
 	s.send(request)
 }
 
-// Take must be given each list that arrives. Its error is that of Follower.Take. An announced change of another branch means nothing
-// without those before it, so a list that is refused does not count as shown.
+// Take must be given each list of changes that arrives. Its error is that of Follower.Take. A list that the Verifier
+// refuses does not count as shown, so it will be asked for again. It may be the tail of another branch, which verifies
+// only with the changes before it.
 func (s *Source) Take(m *wire.Rosters) error {
 	s.mu.Lock()
 	request := s.comparison.Again(m)

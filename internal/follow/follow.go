@@ -1,13 +1,13 @@
 // Package follow keeps a cert.Verifier at the newest roster. Clients, mirrors, auditors and operators all fetch the
 // changes of roster through it, and no other package of the product asks a server for them.
 //
-// The Verifier judges every change, and chooses between rival branches. It can judge only what it is shown, though, and
-// what it has on a server's word may be a branch that retired keys have forged. So the work here is to ask each server
-// for enough that an honest one shows such a branch up, and to store a change before anybody acts on it:
+// The Verifier judges every change, and chooses between rival branches. But it can judge only what it is shown, and a
+// server may have shown it a branch that retired keys have forged. So this package asks each server for enough that an
+// honest one would expose such a branch. It also stores each change before anybody acts on it.
 //
-//   - this file asks, and replies;
+//   - this file makes the requests and the replies;
 //   - compare.go chooses how far back to ask on a connection that lasts;
-//   - store.go says what happens when the disk fails.
+//   - store.go stores the changes, and says what happens when the disk fails.
 package follow
 
 import (
@@ -30,8 +30,8 @@ type Follower struct {
 	Verifier *cert.Verifier
 	// Judged, if set, is told the Verifier's verdict on each list of changes, before the next message is read.
 	Judged func(error)
-	// Linger, if set, is offered a connection on which the changes are still arriving when Visit has to return. It
-	// reports whether it will close the connection itself. The channel is closed once that is no longer read.
+	// Linger, if set, may take over a connection on which the changes are still arriving when Visit has to return. It
+	// returns true if it will close the connection itself. ended is closed once Visit's reader has stopped.
 	Linger func(c transport.Conn, ended <-chan struct{}) bool
 }
 
@@ -45,7 +45,7 @@ func (f Follower) Unproven(id uint64) *wire.GetRosters {
 }
 
 // Newer returns a request for the changes after the newest one known. No other request has a shorter reply, so it also
-// serves as a ping. It cannot show up a forged branch that is as long as the true one.
+// serves as a ping. It cannot expose a forged branch that is as long as the true one.
 func (f Follower) Newer(id uint64) *wire.GetRosters {
 	return &wire.GetRosters{ID: id, After: f.Verifier.Roster().Version()}
 }
@@ -80,8 +80,8 @@ func (f Follower) next(c transport.Conn) error {
 // Visit asks the server at the other end for the unproven changes, and sees that the connection is closed. A list that
 // does not verify changes nothing, so there is no error.
 //
-// Give it to a transport.Dialer as WrongKey. A seat that shows another key may have been given a new one, and once
-// every seat has, nobody else could say so.
+// Give it to a transport.Dialer as WrongKey. A seat that shows an unexpected key may have had a handover. If all the
+// seats have, a client could learn the new roster from nobody else.
 func (f Follower) Visit(ctx context.Context, c transport.Conn) {
 	ended := make(chan struct{})
 	go func() {

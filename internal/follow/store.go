@@ -10,12 +10,13 @@ import (
 	"github.com/ark-registry/ark/cert"
 )
 
-// Whoever acted on a change of roster and then forgot it would trust retired keys again, so a change is stored before it
-// takes effect. Package members has a server's files, and package heard a reader's. If the disk fails, a server stops,
-// since others can serve in its place. A reader has no such choice, so it goes on, and warns.
+// A program that acted on a change of roster and then forgot it would trust retired keys again. So each change is
+// stored before it takes effect: by package members for a server, and by package heard for a reader. If the disk fails,
+// a server stops, since others can serve in its place. Nobody can stand in for a reader, so it goes on, and warns.
 
 const (
-	// hungAfter is how long a change of roster waits for the disk. Until it is followed, no honest server's answer counts.
+	// hungAfter is how long a reader waits for the disk before it follows a change of roster anyway. It cannot wait for
+	// ever, since honest servers' answers verify only under the new roster.
 	hungAfter = 10 * time.Second
 	// againAfter is the pause between attempts on a disk that has failed.
 	againAfter = 5 * time.Second
@@ -42,7 +43,7 @@ func WhileKeeping(ctx context.Context, v *cert.Verifier, store func([]*cert.Cert
 
 var errHung = errors.New("the disk does not answer")
 
-// A keeper stores what one Verifier hears.
+// A keeper stores the changes of roster that one Verifier follows, and retries after a failure.
 type keeper struct {
 	verifier *cert.Verifier
 	store    func([]*cert.Certified) error
@@ -53,9 +54,9 @@ type keeper struct {
 	stopped bool
 }
 
-// Remember has a reader's Verifier give each change of roster to store before it follows it. To refuse a change that
-// cannot be stored would leave it with retired keys. So if store fails or hangs, warn is told, the change is followed,
-// and store is tried again until it works. stop ends all that, and stores the changes once more.
+// Remember has a reader's Verifier give each change of roster to store before it follows it. If store fails or hangs,
+// the change is followed anyway, or the reader would go on trusting retired keys. Then warn is called, and store is
+// tried again until it works. stop ends the retries, and stores the changes once more.
 func Remember(v *cert.Verifier, store func([]*cert.Certified) error, warn func(error)) (stop func() error) {
 	k := &keeper{verifier: v, store: store, turn: make(chan struct{}, 1)}
 	v.Keep(func(changes []*cert.Certified) error {
@@ -75,7 +76,7 @@ func Remember(v *cert.Verifier, store func([]*cert.Certified) error, warn func(e
 	}
 }
 
-// attemptBriefly leaves an attempt to go on by itself after hungAfter.
+// attemptBriefly tries to store the changes, and waits at most hungAfter. The attempt then goes on in the background.
 func (k *keeper) attemptBriefly(changes []*cert.Certified) error {
 	ended := make(chan error, 1)
 	go func() { ended <- k.attempt(changes) }()
@@ -91,7 +92,7 @@ func (k *keeper) attempt(changes []*cert.Certified) error {
 	k.turn <- struct{}{}
 	err := k.store(changes)
 	<-k.turn
-	if err == nil || errors.Is(err, cert.ErrForked) { // A fork has been stored.
+	if err == nil || errors.Is(err, cert.ErrForked) { // ErrForked comes after the changes have been stored.
 		return nil
 	}
 	k.mu.Lock()

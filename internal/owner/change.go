@@ -25,32 +25,40 @@ type Change struct {
 	Name  string       // canonical
 	Owner record.Owner // for Claim and Transfer
 	Data  []byte       // for Claim, and for a Set without Revise
-	// Extensions replace the name's, unless they are nil. They are for a caller that has called zonetext.Pin itself, since
-	// its references are older than this call. Otherwise new references are pinned as the record is signed.
+	// Extensions replace the name's, unless they are nil. Usually they are nil, and new references in the data are
+	// pinned as the record is signed. A caller whose references were made earlier calls zonetext.Pin itself, and passes
+	// the result here.
 	Extensions record.Extensions
 	// Memo replaces the name's memo, unless it is nil. Otherwise a Set keeps that, and a Transfer drops it.
 	Memo []byte
 	Keys []record.Signer
 
-	// From is the version that the change must follow, or 0 for the newest. For a claim it is the version of a release. Any number of
-	// requests with one From make one change at most, and each learns what became of the next version.
+	// From is the version that the change must follow, or 0 for the newest. For a claim it is the version of a release.
+	// However many requests have the same From, at most one makes a change, and each learns what became of the next
+	// version.
 	From uint64
 	// FromDigest is that version's digest, if the caller knows it. After a rescue a number may belong to another record.
 	// Only the first DigestCompared bytes count.
 	FromDigest record.Digest
-	// Request is a word that gives the change its id, and must stand for this very change. A repetition gets the outcome
-	// of the record that has the id, whoever has sent it and whatever has become of the name since. Before revision 3 of
-	// the rules no record has an id, and a repetition is known only while the request's Entry lasts.
+	// Request is the caller's idempotency key, called its word, from which the change's id is derived. It must be used
+	// for this change only. A repetition with the same word gets the outcome of the record that has the id, whoever has
+	// sent it and whatever has become of the name since.
+	//
+	// Before revision 3 of the rules records have no id, so a repetition is recognised only while the request's Entry
+	// lasts.
 	Request string
-	// New says that Request has just been drawn at random, so that no history can have its id.
+	// New says that Request has just been drawn at random, so that there is no need to search the name's history for
+	// its id.
 	New bool
-	// Retry says that an earlier run may have saved this claim with no id to show it. The claim then takes no released
-	// name. Make sets it by itself if the Store has such a claim.
+	// Retry says that an earlier run may have saved this claim, with no id by which to recognise it. The claim then
+	// does not take a released name, since it could undo a release made after that run. Make sets it if the Store has
+	// such a claim.
 	Retry bool
-	// WasClaimed says that the name of a claim is known to have been claimed before. Each claim that is sent is paid for,
-	// so the name is then read first.
+	// WasClaimed says that the name of a claim is known to have been claimed before. The name is then read first, which
+	// gives nothing away and may save paying for a claim that cannot win.
 	WasClaimed bool
-	// Current spares a lookup. It is one that the caller has made during this request. If the name has changed since, the change is Lost.
+	// Current is a lookup of the name that the caller has made during this request, which spares another. If the name
+	// has changed since, the change is Lost.
 	Current *client.Result
 	// Kept spares the read of the history. It returns the caller's copy of an earlier version, or nil, and is not trusted.
 	Kept func(version uint64) *record.Record
@@ -58,28 +66,31 @@ type Change struct {
 	// Revise works out the data of a Set, or of a Transfer that changes the data too, from the version that it is to follow. It returns
 	// ErrInapplicable, perhaps wrapped, if the change makes no sense for that version.
 	Revise func(from *record.Record) ([]byte, error)
-	// Recognises is for a Revise that reads more than the version, and so may give other data each time. It reports whether a run of
-	// Revise on from could have given this data.
+	// Recognises is needed if Revise depends on more than the version, and so may give other data each time. It reports
+	// whether some run of Revise on from could have given this data. That is how a retry recognises its earlier result.
 	Recognises func(from *record.Record, data []byte) bool
-	// Redo says that Revise means the same whatever else has changed. If another write comes first, and there is no From, the
-	// change is then made again, to that version.
+	// Redo says that Revise can be applied to any version, whatever else has changed. Then, if another write comes
+	// first and there is no From, the change is made again to the new version.
 	Redo bool
-	// Resembles is for a Set whose Revise would do harm if it were applied to its own result, as an undo would. It reports whether
-	// the last of some versions, which are a name's history up to that one, could be the work of the same request.
+	// Resembles is for a Set whose Revise would do harm if it ran twice, as an undo would. It is given a name's history
+	// up to some version, and reports whether that version could be the result of the same request. If so, the change
+	// fails with a RepeatError.
 	Resembles func(history []*record.Record) bool
 	// Always says that the change makes a version even if the name is already as it asks.
 	Always bool
-	// Confirmed says that a person will see the version that the change is made to, and agree, so that it is no blind repetition.
+	// Confirmed says that a person will see the version that is being changed, and agree. The change then needs no
+	// check against being a blind retry.
 	Confirmed bool
 	// ReplacesData is handed back in the Result, even after a crash. It says that the caller has seen or given all of the new data.
 	ReplacesData bool
 
 	// OnRead is shown each lookup of a claimed name that the change is about to be judged by. An error stops it.
 	OnRead func(*client.Result) error
-	// Approve is shown a change to a name that has an owner, unless it changes nothing or the keys cannot sign it. An error stops it.
+	// Approve is asked before a change to a name that has an owner is signed, and an error from it stops the change. It
+	// is not asked if the change alters nothing, or the keys cannot sign it.
 	Approve func(from *record.Record, next *record.Content) error
-	// Hold delays a signed record. It calls store, at the moment from which a crash should leave the record pending, and returns when
-	// the record may leave. An error stops it.
+	// Hold, if set, delays a signed record before it is sent. It must call store at the moment from which a crash
+	// should leave the record pending, and return when the record may be sent. An error stops the change.
 	Hold func(ctx context.Context, store func() error) error
 
 	id      record.RequestID
@@ -99,10 +110,11 @@ func (ch *Change) identify() {
 	}
 }
 
-// mayRepeat reports whether a record with the change's id may be anywhere in the name's history.
+// mayRepeat reports whether the change may be a repetition whose record could be anywhere in the name's history.
 func (ch *Change) mayRepeat() bool { return ch.Request != "" && !ch.New && ch.From == 0 }
 
-// contentAfter returns what the change makes of a version, which is nil for a name that was never claimed. Its data must be complete.
+// contentAfter returns the content that results from applying the change to from, which is nil for a name that was
+// never claimed. The change's Data must be complete.
 func (ch *Change) contentAfter(from *record.Record) (next record.Content, err error) {
 	switch ch.Verb {
 	case Claim:
@@ -136,7 +148,7 @@ func (ch *Change) keptBefore(later *record.Record) *record.Record {
 	return nil
 }
 
-// isNeedlessAt reports whether a version, which may be nil, is already as an edit, a transfer or a release asks.
+// isNeedlessAt reports whether an edit, a transfer or a release would leave a version as it is. from may be nil.
 func (ch *Change) isNeedlessAt(from *record.Record) bool {
 	if from == nil || ch.Verb == Claim || ch.Always {
 		return false

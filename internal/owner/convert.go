@@ -7,14 +7,15 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// Releases up to 95d457b7 stored a signed record in up to three files, all in this format:
+// olderFormat is the format of the files in which releases up to 95d457b7 stored a signed record. There were up to
+// three:
 //
 //	pending    while it had no outcome
 //	N.untold   once another command had found it saved
 //	X.request  if it was signed for a word, of whose SHA-256 X is the start. So X begins with the RequestID.
 const olderFormat = "ark/pending/1"
 
-// completeOlder makes a Signed entry of such a file, which has only the record.
+// completeOlder fills in a Signed entry that was read from a file in olderFormat, which holds only the record.
 func (e *Entry) completeOlder() error {
 	r, err := record.Parse(e.Record)
 	if err == nil {
@@ -40,7 +41,7 @@ func (f Files) convert(name string) error {
 			requests, worded[e.Digest] = append(requests, file), true
 		}
 	}
-	// These go first, while the requests' files still show which records have a word.
+	// The untold files are converted first, while the request files still show which records were signed for a word.
 	for _, file := range untold {
 		if err := f.convertUntold(name, file, worded); err != nil {
 			return err

@@ -58,7 +58,8 @@ func (f Files) Pending() ([]string, error) {
 
 func (f Files) Signed(name string) (*Entry, error) { return f.read(name, pendingFile) }
 
-// Get needs no lock. It reads the two files in the order in which an entry passes through them, and so misses none.
+// Get needs no lock. An entry moves from the pending file to its own file, and Get reads them in that order, so it
+// cannot miss one that is moving.
 func (f Files) Get(name string, id record.RequestID) (*Entry, error) {
 	if e, err := f.Signed(name); err != nil || e != nil && e.ID == id {
 		return e, err

@@ -14,10 +14,10 @@ import (
 // maxRedos bounds how often a change is made again because another writer came first. Each time, one of them has succeeded.
 const maxRedos = 100
 
-// draftPatience is how long the draft of a claim waits for a checkpoint.
+// draftPatience is how long the draft of a claim waits for the checkpoint that gives it its Since.
 const draftPatience = 5 * time.Second
 
-// Make carries a change out. The caller passes the Result on, and then calls Reported or Keep.
+// Make carries a change out. The caller must pass the Result on, and then call Reported or Keep.
 func (t *Turn) Make(ctx context.Context, ch Change) (*Result, error) {
 	ch.identify()
 	for redos := 0; ; redos++ {
@@ -39,7 +39,7 @@ func (t *Turn) Make(ctx context.Context, ch Change) (*Result, error) {
 			return nil, err
 		}
 		if untold != nil && result.Status != Lost {
-			_ = t.store.Delete(t.name, untold.ID) // If it stays, a later claim only has to name the release.
+			_ = t.store.Delete(t.name, untold.ID) // A failure is harmless: a later claim would then just have to name the release in From.
 		}
 		if t.unreported = (&outcome{entry: t.entry, result: result}); result.Status != Lost || !mayRedo {
 			return result, nil
@@ -48,7 +48,8 @@ func (t *Turn) Make(ctx context.Context, ch Change) (*Result, error) {
 	}
 }
 
-// resolve gives a change one outcome: the one that its request has already, or else that of a new record.
+// resolve returns the outcome that the change's request has already. If it has none, resolve signs and sends a new
+// record.
 func (t *Turn) resolve(ctx context.Context, ch Change) (*Result, error) {
 	if ch.Request != "" {
 		if result, err := t.recall(ctx, &ch); result != nil || err != nil {
@@ -57,7 +58,8 @@ func (t *Turn) resolve(ctx context.Context, ch Change) (*Result, error) {
 	}
 	result, err := t.attempt(ctx, ch)
 	if _, isUnowned := errors.AsType[*zonetext.UnownedError](err); isUnowned && ch.mayRepeat() {
-		// The name that the data refers to may have had an owner when another run saved this request.
+		// The data refers to a name with no owner. That name may have had one when an earlier run saved this request,
+		// so look for that run's record before failing.
 		if own, unread := t.Find(ctx, ch); own != nil || unread != nil {
 			return own, unread
 		}
@@ -74,14 +76,16 @@ func (t *Turn) resolve(ctx context.Context, ch Change) (*Result, error) {
 			return own, err
 		}
 	}
-	ch.From, ch.FromDigest = shown.Version, shown.Digest() // The release is later than the claim's Since.
+	ch.From, ch.FromDigest = shown.Version, shown.Digest() // The name was released after the claim's Since, so claim it again from that release.
 	return t.signAndSend(ctx, &ch, shown)
 }
 
-// searchBehind ends a claim that may be a repetition, and that has not won. It returns nil if the claim is new and its
-// name has been released.
+// searchBehind is for a claim that has not won, but that an earlier run may have saved. It searches the name's history
+// for the claim's id, and returns the outcome. It returns nil if the claim is new and the name has been released, so
+// that the caller can claim it.
 func (t *Turn) searchBehind(ctx context.Context, ch *Change, result *Result) (*Result, error) {
-	// A claim could not search first, since that would have given a free name away.
+	// The search comes only after the claim was sent. Before that, a lookup would have revealed a free name that
+	// somebody wants.
 	reading, cancel := t.w.limit(ctx)
 	defer cancel()
 	shown := result.Certified.Record
@@ -114,13 +118,13 @@ func (t *Turn) Draft(ctx context.Context, ch Change, released bool) (next record
 	if next, err = ch.contentAfter(from); err != nil {
 		return next, nil, err
 	}
-	pinning, cancel := t.w.limit(ctx) // An editor may have been open since the lookup.
+	pinning, cancel := t.w.limit(ctx) // The time limit starts afresh, since the user may have spent long in an editor.
 	defer cancel()
 	err = t.complete(pinning, &next, from)
 	return next, from, err
 }
 
-// complete gives a draft the format of the registry, a random id, and pins.
+// complete fills in a draft's format, its random id, its tenure and the pins of its references.
 func (t *Turn) complete(ctx context.Context, next *record.Content, from *record.Record) error {
 	blank := record.After(t.name, from, t.w.Registry.Verifier().Roster().Rules.RecordFormat())
 	next.Format, next.Request, next.Tenure = blank.Format, blank.Request, blank.Tenure
@@ -140,11 +144,12 @@ func (t *Turn) complete(ctx context.Context, next *record.Content, from *record.
 	})
 }
 
-// Check returns the error with which Make would refuse a change, and signs nothing. It is for a caller that has many changes, and has
-// looked all their names up at once. The change must be no claim. Current is nil for a name that was never claimed.
+// Check returns the error with which Make would refuse a change, and signs nothing. It is for a caller that has many
+// changes, and has looked all their names up at once. The change must not be a claim. current is nil for a name that
+// was never claimed.
 //
-// Make does not read the name again for a change that has passed. It signs the version after current, and so is Lost if another
-// writer has come between.
+// Make does not read the name again for a change that has passed Check. It signs the version after current, so the
+// change is Lost if another writer has come between.
 func (w *Writer) Check(ctx context.Context, ch *Change, current *record.Record) error {
 	ctx, cancel := w.limit(ctx)
 	defer cancel()
@@ -184,13 +189,13 @@ func (t *Turn) attempt(ctx context.Context, ch Change) (*Result, error) {
 	switch {
 	case ch.Verb == Claim && from.Held():
 		return &Result{Status: Lost, Certified: current.Certified()}, nil
-	case !ch.isNeedlessAt(from) || !t.hasSay(&ch, from): // A stranger goes on, to be refused for its signature.
+	case !ch.isNeedlessAt(from) || !t.hasSay(&ch, from): // If the keys have no say over the name, go on, so that the change is refused for its signature.
 		return t.signAndSend(ctx, &ch, from)
-	case ch.checked: // Check was given no certificate to show.
+	case ch.checked: // The result needs a certificate, and Check was given none, so read the name.
 		ch.Current, ch.checked = nil, false
 		return t.attempt(ctx, ch)
 	}
-	if err := t.w.Registry.Verifier().Certified(current.Certified()); err != nil { // There has been news of the roster.
+	if err := t.w.Registry.Verifier().Certified(current.Certified()); err != nil { // A change of roster since the lookup may have voided the certificate.
 		return nil, &ReadError{Name: t.name, Cause: err}
 	}
 	return t.attribute(&ch, &Result{Certified: current.Certified(), ReplacesData: ch.ReplacesData})
@@ -203,7 +208,8 @@ func (t *Turn) hasSay(ch *Change, r *record.Record) bool {
 	return isOwner || r.SignedBy(t.w.Registry.Verifier().ID(), keys)
 }
 
-// examine decides whether a change may follow the newest version, and completes its data. It has a Result if the change has been made.
+// examine decides whether a change may follow the newest version, and completes its data. It returns a Result only if
+// the change has been made already.
 func (t *Turn) examine(ctx context.Context, ch *Change, from *record.Record) (made *Result, err error) {
 	switch {
 	case from == nil:
@@ -242,7 +248,8 @@ func (t *Turn) newest(ctx context.Context, ch *Change, released bool) (*client.R
 	return current, nil
 }
 
-// Lookup is the Registry's, but keeps a name to itself if Claimed says that it is free. That result has no record, and no proof.
+// Lookup is like Registry.Lookup, but sends no server a name that Claimed says is free. The result then has no record,
+// and no proof.
 func (w *Writer) Lookup(ctx context.Context, name string) (*client.Result, error) {
 	if w.Claimed != nil {
 		if claimed, err := w.Claimed(ctx, name); err != nil {
@@ -254,8 +261,8 @@ func (w *Writer) Lookup(ctx context.Context, name string) (*client.Result, error
 	return w.Registry.Lookup(ctx, name)
 }
 
-// prepare completes the data of a change to a name that has an owner, and has it approved. Nobody is asked to edit or to confirm
-// what they cannot sign.
+// prepare completes the data of a change to a name that has an owner, and has it approved. If the keys cannot sign the
+// change, it calls neither Revise nor Approve, so that nobody edits or confirms in vain.
 func (ch *Change) prepare(from *record.Record, canSign bool) (err error) {
 	if ch.Verb == Claim || from.Free() {
 		return nil
@@ -265,7 +272,7 @@ func (ch *Change) prepare(from *record.Record, canSign bool) (err error) {
 			return err
 		}
 	} else if ch.Revise != nil && ch.Verb == Transfer && !ch.Always {
-		ch.Data = from.Data // The transfer may have been made, so that there is nothing to do.
+		ch.Data = from.Data // These keys no longer own the name, perhaps because this very transfer has been made.
 	} else if ch.Revise != nil {
 		return &NotOwnerError{ch.Name, from.Owner}
 	}
@@ -276,7 +283,7 @@ func (ch *Change) prepare(from *record.Record, canSign bool) (err error) {
 	return ch.Approve(from, &next)
 }
 
-// signAndSend stores each record that the client signs for a change before it leaves. A claim may sign two.
+// signAndSend signs a change and sends it. Each signed record is stored before it is sent. A claim may sign two.
 func (t *Turn) signAndSend(ctx context.Context, ch *Change, from *record.Record) (*Result, error) {
 	next, err := ch.contentAfter(from)
 	if err != nil {
@@ -285,12 +292,14 @@ func (t *Turn) signAndSend(ctx context.Context, ch *Change, from *record.Record)
 	ctx, cancel := t.w.limit(ctx)
 	defer cancel()
 	if t.settled != nil {
-		// A claim reads nothing first. If it repeats a saved one, it must not fail for a reference that has lapsed since.
+		// This claim may repeat the one that was just settled. It then reuses that one's pins, so that it does not fail
+		// over a reference that has lapsed since.
 		if earlier := t.settled.result; from == nil && earlier != nil && earlier.Certified.Record.SameAsked(&next) {
 			next.Extensions = earlier.Certified.Record.Extensions
 		}
 	}
-	// A repetition must not undo a release, so it gets no Since.
+	// Since lets a claim take a released name. A claim that may be a repetition gets none, or it could undo a release
+	// made after its first run.
 	if from == nil && !ch.mayRepeat() && !ch.Retry {
 		if next.Since, err = t.w.Registry.Since(ctx, t.name); err != nil {
 			return nil, t.failed(t.entry.ID, next.Version, err)
@@ -315,7 +324,7 @@ func (t *Turn) signAndSend(ctx context.Context, ch *Change, from *record.Record)
 	result.ReplacesData = ch.ReplacesData
 	switch won := result.Certified.Record; {
 	case result.Status == Saved:
-	case t.isOwn(ch, won): // Another call of the request has signed with other keys, or has revised the data otherwise.
+	case t.isOwn(ch, won): // Another run of this request has won, with other keys or differently revised data.
 		result.Status = Saved
 	case result.Status != Lost:
 		return t.attribute(ch, result)
@@ -326,7 +335,7 @@ func (t *Turn) signAndSend(ctx context.Context, ch *Change, from *record.Record)
 // remember stores the request's entry as Signed.
 func (t *Turn) remember(signed *record.Record) error {
 	if id := idOf(signed); !t.entry.Worded && id != t.entry.ID {
-		if t.entry.State == Signed { // The claim's version 1, in format 1, has lost.
+		if t.entry.State == Signed { // This claim's first record, a version 1 in format 1, has lost.
 			if err := t.store.Delete(t.name, t.entry.ID); err != nil {
 				return &StoreError{err}
 			}
@@ -340,7 +349,8 @@ func (t *Turn) remember(signed *record.Record) error {
 	return nil
 }
 
-// attribute gives a status to a record that holds a change, and that this request has not signed.
+// attribute sets the status for a record that holds the change, but that this run did not sign. That is Unchanged or
+// Duplicate, or Saved if an earlier run with no word signed it and was never told.
 func (t *Turn) attribute(ch *Change, result *Result) (*Result, error) {
 	r := result.Certified.Record
 	if result.Status = Unchanged; ch.From != 0 && r.Version > ch.From {

@@ -1,12 +1,15 @@
-// Package owner carries out an owner's writes so that a crash or a retry loses none and applies none behind the owner's back. The
-// command line and the gateways translate their requests into a Change, and its Result or error into their own terms.
+// Package owner carries out an owner's writes so that a crash or a retry loses none and applies none behind the owner's
+// back. The command line and the gateways translate their requests into a Change, and its Result or error into their
+// own terms.
 //
 // These rules hold for every write.
 //
-//   - A request is saved exactly if the name's history has its id. Changes with one Change.Request have one id.
-//     Any other is a new request, and is judged by the name as it then is.
+//   - Each request has an id, and is saved exactly if the name's history has a record with that id. Changes with the
+//     same Change.Request, which the comments here call a word, have the same id. Any other change is a new request,
+//     and is judged by the name as it then is.
 //   - A signed record is stored before it is sent, and stays stored until its outcome has been reported. The next write
-//     to the name settles that record first, so that it cannot take effect later. See State.
+//     to the name first settles that record, which means finding out its outcome, so that it cannot take effect later.
+//     See State.
 //   - A new request that would do harm if it were made twice needs Change.From, unless the name's history shows that
 //     nobody has made that change.
 package owner
@@ -81,7 +84,7 @@ func (w *Writer) Do(ctx context.Context, ch Change) (*Result, error) {
 	return result, t.Reported()
 }
 
-// A Turn is the sole right to write to one name. It is for one goroutine.
+// A Turn is the sole right to write to one name, like a lock that is held. It is for one goroutine.
 type Turn struct {
 	w     *Writer
 	name  string
@@ -89,8 +92,8 @@ type Turn struct {
 	leave func()
 
 	entry      Entry    // of the request that is being made
-	unreported *outcome // the last, until Reported
-	settled    *outcome // of the Signed entry that this Turn has found, if any. What was read before that is out of date.
+	unreported *outcome // the last outcome, until Reported is called
+	settled    *outcome // of the earlier Signed entry that this Turn has settled, if any. Lookups from before that are out of date.
 }
 
 // A queue is where the writers of one name in this process wait, so that only the first of them polls the store's lock.
@@ -107,7 +110,8 @@ func (w *Writer) Take(ctx context.Context, name string) (*Turn, error) {
 		return nil, err
 	}
 	s := w.Store
-	// A draft of the roster is the parties' to send again or to drop, so no later write may finish it for them.
+	// Writes to the roster are not stored. Only the parties may decide to send a draft again or drop it, so no later
+	// write may finish it for them.
 	if s == nil || name == record.RosterName {
 		s = noStore{}
 	}
@@ -180,8 +184,8 @@ func (w *Writer) notify(event Event, name string, version uint64) {
 	}
 }
 
-// patiently repeats a read of history for as long as ctx lasts and trying again could be of use. Servers have history only as far as
-// their checkpoint, which can be slow to come while operators restart.
+// patiently retries a read of history until it succeeds, fails for good, or ctx ends. Servers have history only as far
+// as their checkpoint, which can be slow to come while operators restart.
 func patiently[T any](ctx context.Context, read func() (T, error)) (T, error) {
 	for {
 		value, err := read()

@@ -10,14 +10,16 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// A caller that has no word may die after its entry is gone, or retry from another machine. Its retry has a new id, so
-// the history cannot show that it is one. It can only show that somebody has made the same change.
+// This file guards against retries that have no Change.Request. Such a caller may die after its entry is gone, or retry
+// from another machine. Its retry then has a new id, so the name's history cannot show that it is a retry. It can only
+// show that somebody has made the same change.
 
-// findSuccessor ends a request whose From names an older version than current. Its change can only be the version after that one.
+// findSuccessor returns the outcome of a request whose From is older than the current version. If the change has been
+// made, it can only be the version right after From, so findSuccessor compares that one with it.
 func (t *Turn) findSuccessor(ctx context.Context, ch Change, current *record.Record) (*Result, error) {
 	unknown := func(cause error) error { return &UnknownError{Name: t.name, Version: ch.From + 1, Cause: cause} }
 	certified, err := t.certificate(ctx, ch.From)
-	if err != nil || len(certified.Later) == 0 { // A rescue may have given the later versions up since they were looked up.
+	if err != nil || len(certified.Later) == 0 { // A rescue may have dropped the later versions since the lookup.
 		return nil, unknown(cmp.Or(err, client.ErrNotCertified))
 	}
 	base, successor := certified.Record, *certified
@@ -42,14 +44,15 @@ func (t *Turn) findSuccessor(ctx context.Context, ch Change, current *record.Rec
 	switch {
 	case err != nil || !successor.Record.SameChange(&next):
 		return nil, stale
-	case !ch.canSignFor(next.Signer(base)): // A stranger is not told that somebody else's write could be theirs.
+	case !ch.canSignFor(next.Signer(base)): // Keys that could not have signed that version must not be told that it may be theirs.
 		return nil, &NotOwnerError{ch.Name, next.Signer(base)}
 	}
 	return t.attribute(&ch, ch.oldResult(Duplicate, &successor))
 }
 
-// refuseRepeat stops a change without From that would do harm if it were made twice, unless the history shows that it has not been
-// made once. A blind retry of a transfer or a release would otherwise give away a name that has come back.
+// refuseRepeat guards a change that has no From and would do harm if it were made twice. It returns a RepeatError if
+// the history shows that the change may have been made once already. A blind retry of a transfer or a release could
+// otherwise give away a name that has since come back.
 func (t *Turn) refuseRepeat(ctx context.Context, ch *Change, current *record.Record) error {
 	needless := ch.Verb == Release && ch.isNeedlessAt(current) || ch.Verb == Transfer && current.Held() && current.Owner.Equal(ch.Owner)
 	harmless := ch.Verb == Claim || ch.Verb == Set && (ch.Resembles == nil || !ch.canSignFor(current.Owner))
@@ -67,12 +70,13 @@ func (t *Turn) refuseRepeat(ctx context.Context, ch *Change, current *record.Rec
 		if made := history[n-1].Version; !needless || made != current.Version {
 			return &RepeatError{Name: t.name, Made: made, Current: max(made, current.Version)}
 		}
-		break // Nothing has happened since, so there is nothing to do.
+		break // The change is the newest version, so to repeat it does nothing.
 	}
 	return nil
 }
 
-// history returns a name's versions. It asks no server if the caller has kept them all, since each one's successor has its digest.
+// history returns all of a name's versions. It asks no server if the caller has kept copies of them all. Those need no
+// other proof, since each version holds the digest of the one before.
 func (t *Turn) history(ctx context.Context, ch *Change, current *record.Record) ([]*record.Record, error) {
 	kept := []*record.Record{current}
 	for later := current; ; {
@@ -96,7 +100,7 @@ func (ch *Change) couldHaveMade(history []*record.Record) bool {
 		return false
 	case ch.Verb == Set:
 		return after.Owner.Equal(before.Owner) && ch.Resembles(history)
-	case ch.Revise != nil: // The data that it would have made then is not known.
+	case ch.Revise != nil: // What Revise would have returned then is not known, so compare only the owners.
 		return after.Owner.Equal(ch.Owner) && !before.Owner.Equal(ch.Owner)
 	}
 	next, err := ch.contentAfter(before)

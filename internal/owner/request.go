@@ -9,8 +9,8 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// This file finds the outcome of a Change that has a Request. Two calls with one word either see each other's record or
-// race for one version, so they make one change, from any machine.
+// This file finds the outcome of a Change that has a Request. Two calls with the same Request make just one change,
+// even from different machines: either one sees the other's record, or both race for the same version.
 
 // maxSearched bounds the versions that are fetched in the search for an id. An owner can make a history of any length.
 const maxSearched = 256
@@ -23,7 +23,7 @@ func (t *Turn) recall(ctx context.Context, ch *Change) (*Result, error) {
 			return nil, &client.RefusedError{Reason: record.ErrWrongParent}
 		case result.Status == Saved:
 			return result, nil
-		case ch.Verb == Claim || ch.Redo && ch.From == 0: // The name may be free again, or the change be made again.
+		case ch.Verb == Claim || ch.Redo && ch.From == 0: // It lost, but may be tried again: the name may be free by now, or Redo applies.
 			return nil, nil
 		}
 		return own.result, nil
@@ -46,8 +46,8 @@ func (t *Turn) recall(ctx context.Context, ch *Change) (*Result, error) {
 	return ch.oldResult(entry.Status, certified), nil
 }
 
-// Find returns the outcome of a change whose Request has been saved, and otherwise nil. It signs nothing, and gives
-// no free name away.
+// Find returns the outcome of a change whose Request has been saved, and otherwise nil. It signs nothing, and reveals
+// no free name to a server.
 func (t *Turn) Find(ctx context.Context, ch Change) (*Result, error) {
 	ch.identify()
 	ctx, cancel := t.w.limit(ctx)
@@ -77,7 +77,8 @@ func (t *Turn) search(ctx context.Context, ch *Change, current *record.Record) (
 	return ch.oldResult(Saved, certified), nil
 }
 
-// findOwn walks back from current. It stops at format 1, which has no ids and never follows format 2.
+// findOwn searches the name's history, from current backwards, for the request's record. It stops at a record in format
+// 1, since those have no ids and never follow one in format 2.
 func (t *Turn) findOwn(ctx context.Context, ch *Change, current *record.Record) (*record.Record, error) {
 	for page, fetched := []*record.Record{current}, 0; ; {
 		for _, r := range page {

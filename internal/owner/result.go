@@ -13,13 +13,14 @@ import (
 type Status string
 
 const (
-	// Saved means that the request's own record is certified. A request with no word also takes over one with none that
-	// was left without an outcome, if that asked for just the same.
+	// Saved means that the request's own record is certified. If the request has no word, that includes the record of
+	// an earlier run with no word, which asked for just the same and never learnt its outcome.
 	Saved Status = "saved"
 	// Unchanged means that the name was as asked during the request, without a record of its own.
 	Unchanged Status = "unchanged"
-	// Duplicate means that the version after Change.From is just this change, but is another request's record. That may have been a
-	// rival's, or an earlier one of the same caller's. Of all the requests that make one change to one version, only one is Saved.
+	// Duplicate means that the version after Change.From makes exactly this change, but is another request's record.
+	// That may have been a rival's, or an earlier request of the same caller. Of all the requests that make one change
+	// to one version, only one is Saved.
 	Duplicate Status = "duplicate"
 	// Lost means that another record holds the version, or for a claim the name. If that record is a release, a claim can name it
 	// in Change.From.
@@ -59,8 +60,9 @@ func resultOf(outcome *client.Outcome, err error) (*Result, error) {
 // Besides the errors below, a write can end with a *client.RefusedError, or with an error of the caller's
 // own Revise or Approve. After any error but an *UnknownError, the request has changed nothing and never will.
 
-// An UnknownError means that a version of a name may hold the change, or may yet. It matches client.ErrOutcomeUnknown. The same
-// Change with From set to the version before finds out, and makes the change once at most.
+// An UnknownError means that the change may have been saved as some version of the name, or may yet be. It matches
+// client.ErrOutcomeUnknown. To find out, make the same Change with From set to the version before. That makes the
+// change once at most.
 type UnknownError struct {
 	Name    string
 	Version uint64
@@ -72,7 +74,8 @@ func (e *UnknownError) Error() string {
 	return fmt.Sprintf("outcome unknown: %s version %d may be saved, or may be yet (%v)", e.Name, e.Version, e.Cause)
 }
 
-// Unwrap leaves the cause out, since a refusal among the reasons could pass for the refusal of the write.
+// Unwrap leaves the cause out. The cause may be one seat's refusal, which errors.As would mistake for a refusal of the
+// whole write.
 func (e *UnknownError) Unwrap() error { return client.ErrOutcomeUnknown }
 
 // A ReadError means that the name, or the history that the change depends on, could not be read.

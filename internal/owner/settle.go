@@ -30,9 +30,9 @@ func (t *Turn) Reported() (err error) {
 	return err
 }
 
-// Keep is Reported for a Result of Make whose Change has a Request. The entry stays, with a note of the caller's, who
-// can then tell from the Store alone what became of the request. That covers those which left no id in the history,
-// because they were lost or needless.
+// Keep is like Reported, for a Result of Make whose Change has a Request. The entry stays in the Store with the
+// caller's note, so the caller can later tell what became of the request without asking a server. That works even for a
+// request that left no id in the history, because it lost or changed nothing.
 func (t *Turn) Keep(note json.RawMessage) error {
 	kept := t.unreported.entry.ended(Reported, t.unreported.result)
 	kept.Note = note
@@ -47,12 +47,13 @@ func (t *Turn) Keep(note json.RawMessage) error {
 type outcome struct {
 	entry     Entry
 	result    *Result
-	isEarlier bool // the caller is not that request's, or does not know it yet
+	isEarlier bool // the entry is of an earlier run, whose caller has not been told the outcome
 }
 
-// Settle returns the outcome of the name's Signed entry, which the caller passes on before it calls Reported. It reads
-// the name, and sends the record again only if that shows no outcome. The Result is nil if there is no such entry, or
-// if its record can never be saved. Make, Draft and Send settle by themselves.
+// Settle finds out the outcome of the record that an earlier run left Signed for this name. It reads the name, and
+// sends the record again only if that shows no outcome. The caller must pass the Result on, and then call Reported. The
+// Result is nil if there is no such entry, or if its record can never be saved. Make, Draft and Send settle by
+// themselves.
 func (t *Turn) Settle(ctx context.Context) (*Result, error) {
 	earlier, err := t.store.Signed(t.name)
 	if err != nil || earlier == nil {
@@ -70,7 +71,7 @@ func (t *Turn) Settle(ctx context.Context) (*Result, error) {
 	if refused, ok := errors.AsType[*client.RefusedError](err); ok && !refused.Temporary() {
 		t.w.notify(Dropped, t.name, signed.Version)
 		return nil, t.store.Delete(t.name, earlier.ID)
-	} else if err != nil { // Even a refusal says nothing of the earlier attempt.
+	} else if err != nil { // Even a refusal now does not show that the earlier attempt failed.
 		return nil, &UnknownError{Name: t.name, Version: signed.Version, Earlier: true, Cause: err}
 	}
 	if won := result.Certified.Record; !won.SameRequest(signed) && won.SameChange(&signed.Content) {
@@ -81,8 +82,9 @@ func (t *Turn) Settle(ctx context.Context) (*Result, error) {
 	return result, nil
 }
 
-// sendAgain refuses a record if a fresh lookup shows that the version before it does not exist. A rescue may have lost
-// that, or the author of a draft may have invented it. No outcome will come then, and the next version is free.
+// sendAgain sends a stored record again. It refuses the record if a fresh lookup shows that the version before it does
+// not exist, since no outcome would ever come. A rescue may have lost that version, or the author of a draft may have
+// invented it.
 func (t *Turn) sendAgain(ctx context.Context, signed *record.Record) (*Result, error) {
 	if signed.Version != 1 { // A lookup would give away the name that is being claimed.
 		now, err := t.w.Registry.Lookup(ctx, signed.Name)
@@ -93,7 +95,7 @@ func (t *Turn) sendAgain(ctx context.Context, signed *record.Record) (*Result, e
 	return t.w.save(ctx, nil, signed, true)
 }
 
-// begin makes sure that no Signed entry is replaced before its outcome is known.
+// begin settles the name's Signed entry, if any, so that no such entry is replaced before its outcome is known.
 func (t *Turn) begin(ctx context.Context) error {
 	if t.unreported == nil {
 		if _, err := t.Settle(ctx); err != nil {
@@ -128,8 +130,9 @@ func (t *Turn) Send(ctx context.Context, prev, signed *record.Record, isRepeated
 	return result, nil
 }
 
-// failed returns the error for a write that has no certificate. The next writer sends whatever is Signed, so a refused
-// record counts as unwritten only once its entry is gone. Even a store that has failed may have put it in place.
+// failed returns the error for a write that got no certificate. The next writer would send a Signed entry again. So a
+// refusal is reported as final only if the entry is gone, and otherwise as an UnknownError. The entry may exist even if
+// storing it failed.
 func (t *Turn) failed(id record.RequestID, version uint64, err error) error {
 	if _, refused := errors.AsType[*client.RefusedError](err); refused && !errors.Is(err, client.ErrOutcomeUnknown) {
 		stored, unread := t.store.Signed(t.name)

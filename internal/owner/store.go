@@ -15,7 +15,8 @@ const (
 	// Signed means that the request's record may have been sent, and that nobody has been given its outcome. A name has
 	// one such entry at most, and its next writer settles that first.
 	Signed State = "signed"
-	// Decided means that another request has found the record saved. The entry waits for its own to be repeated.
+	// Decided means that a different request has found the record saved. The entry is kept so that a repetition of its
+	// own request can be given that outcome.
 	Decided State = "decided"
 	// Reported means that the request's caller has the outcome, and has asked for it to be kept. See Turn.Keep.
 	Reported State = "reported"
@@ -26,7 +27,8 @@ type Entry struct {
 	Name  string           `json:"-"`
 	ID    record.RequestID `json:"id"`
 	State State            `json:"state"`
-	// Worded is set if the id is that of a Change.Request, so that only a caller with that word repeats the request.
+	// Worded is set if the id comes from a Change.Request. Only a caller with the same Request then counts as repeating
+	// this one.
 	Worded       bool `json:"worded,omitempty"`
 	ReplacesData bool `json:"replaces_data,omitempty"` // as in Change
 
@@ -45,14 +47,14 @@ type Store interface {
 	// Lock waits for the sole right to change a name's entries, for as long as ctx lasts. It calls waiting if somebody
 	// else has that. The death of a process ends its locks.
 	Lock(ctx context.Context, name string, waiting func()) (unlock func(), err error)
-	// Signed returns the name's entry that is in that state, or nil. An entry that cannot be read is an error.
+	// Signed returns the name's entry whose state is Signed, or nil. An entry that cannot be read is an error.
 	Signed(name string) (*Entry, error)
 	// Get returns the entry of a request, in whichever state, or nil.
 	Get(name string, id record.RequestID) (*Entry, error)
 	// Put adds an entry, or replaces the one with its name and id. If it succeeds, that outlasts a power cut. If it
 	// fails, it may still have taken effect.
 	Put(e *Entry) error
-	// Delete is Put for an entry that is to be gone. It succeeds if there is none.
+	// Delete removes an entry, as durably as Put stores one. It succeeds if there is none.
 	Delete(name string, id record.RequestID) error
 }
 
@@ -62,7 +64,8 @@ func RequestID(word string) record.RequestID {
 	return record.RequestID(sum[:])
 }
 
-// idOf returns the id under which a record's entry is stored, if it has no word. Format 1 has only its digest.
+// idOf returns the id under which a record's entry is stored if its request has no word. A record in format 1 has no
+// id, so its digest is used.
 func idOf(r *record.Record) record.RequestID {
 	if digest := r.Digest(); r.Request.IsZero() {
 		return record.RequestID(digest[:])

@@ -20,11 +20,11 @@ const (
 	UnprovenEnd Verdict = "of a roster that has lost a key, which the operator has left, and not known to be its last"
 )
 
-// Knowledge is all that one operator holds a checkpoint against. Whatever the operator lacks is zero.
+// Knowledge is all that one operator knows by which to judge a checkpoint. A field that the operator lacks is zero.
 type Knowledge struct {
 	Verifier *cert.Verifier
 
-	// These are the signer's standing.
+	// These fields come from the signer's standing.
 	Lost          bool          // it has forgotten something that it said
 	Roster, Epoch uint64        // under which it signs, and the checkpoint at which that epoch began
 	Scope         record.Digest // of that roster
@@ -38,18 +38,19 @@ type Knowledge struct {
 	State     State
 }
 
-// State describes the state of the executor from which an operator would go on.
+// State describes the stored state of the executor, from which the operator would resume.
 type State struct {
-	Roster, Ended uint64                    // the roster that is in force after the checkpoint of that number
+	Roster, Ended uint64                    // Roster is in force from the checkpoint after number Ended
 	Checkpoint    *cert.CertifiedCheckpoint // the one that vouches for it
 }
 
-// An End is the last checkpoint of a roster, which the operator has signed. It may never be shown the certificate.
+// An End is the last checkpoint of a roster, as this operator has signed it. The operator may never see that
+// checkpoint's certificate.
 type End struct {
 	Roster, Number uint64
-	Scope          record.Digest // of that roster. An end under a rival binds nobody under the true one.
+	Scope          record.Digest // of that roster, since an end under a rival roster does not bind the operator under the true one
 	State          record.Digest
-	Digest         record.Digest // zero until it is signed. The state says nothing of the names, so two ends can have the same.
+	Digest         record.Digest // zero until it is signed. State alone is too little, as it does not cover the names.
 }
 
 // IsOf reports whether this is the end of the roster with some version and scope.
@@ -57,12 +58,13 @@ func (e *End) IsOf(roster uint64, scope record.Digest) bool {
 	return roster == e.Roster && (e.Scope.IsZero() || scope == e.Scope)
 }
 
-// Judge says whether a checkpoint may be on the true chain, for all that the operator knows. Its signatures must have been verified,
-// although they may be those of retired keys.
+// Judge says whether a checkpoint may be on the true chain, for all that the operator knows. Its signatures must have
+// been verified, although they may be those of retired keys.
 //
-// Operators that have heard of none of the last changes can be led to sign anything, and so can complete a checkpoint with the
-// liars and the outgoing key. An operator that knows where the newest roster took over can tell such a checkpoint by its number. One
-// that has lost its memory cannot, and is not needed to end an epoch either, so it waits for one that has no retired signer.
+// A checkpoint with good signatures can still be false. Operators that have missed the last changes of roster can be
+// led to sign anything, and together with the liars and the outgoing key they make a quorum. An operator that knows
+// where the newest roster took over can tell such a checkpoint by its number. One that has lost its memory cannot, so
+// it waits for a checkpoint with no retired signer. That holds nothing up, as it is not needed to end an epoch.
 func (o Knowledge) Judge(k *cert.CertifiedCheckpoint) Verdict {
 	switch v, signed := o.Verifier, k.Certificate != nil; {
 	case signed && !inReach(v, k):
@@ -85,41 +87,47 @@ func (o Knowledge) Judge(k *cert.CertifiedCheckpoint) Verdict {
 	return Believed
 }
 
-// supersedes reports whether the operator knows of a later roster that has taken over from a checkpoint's. It then needs only one
-// checkpoint of the old one: the last, since liars may have the only copies of the next.
+// supersedes reports whether the operator knows that a later roster has taken over from the one that signed k. It then
+// accepts only the old roster's last checkpoint. That one is still needed, since liars may have the only copies of the
+// checkpoint after it.
 func (o Knowledge) supersedes(k *cert.CertifiedCheckpoint) bool {
 	strays := func(known *cert.CertifiedCheckpoint) bool {
 		return known != nil && SignedUnder(k) < SignedUnder(known) && k.Digest() != known.Prev
 	}
-	// A state from under a rival may name a next roster that does not exist.
+	// An executor's state that was reached under a rival roster proves nothing, since it may name a next roster that
+	// does not exist.
 	s := &o.State
 	passed := outlasts(k, s.Roster, s.Ended) && (s.Checkpoint == nil || !IsVoid(o.Verifier, s.Checkpoint))
 	return outlasts(k, o.Roster, o.Epoch) || passed || strays(o.Ledger) || strays(o.Newest)
 }
 
-// hasEndedOtherwise reports whether a checkpoint ends the operator's roster in another way than the operator has, or goes beyond that.
-// The outgoing key and the liars can make one, with four operators that have been cut off.
+// hasEndedOtherwise reports whether the operator has signed the end of its roster, and k is a different end or a later
+// checkpoint of the same roster. The outgoing key and the liars can forge such a checkpoint, with the help of four
+// operators that have been cut off.
 func (o Knowledge) hasEndedOtherwise(k *cert.CertifiedCheckpoint) bool {
 	e := &o.End
 	return !o.Lost && e.IsOf(o.Roster, o.Scope) && SignedUnder(k) == e.Roster && k.Number >= e.Number &&
 		(k.Fold != e.State || !e.Digest.IsZero() && k.Digest() != e.Digest)
 }
 
-// mayBeASecondEnd reports whether a checkpoint is of a roster that the operator has left, and nothing shows it to be the true last one. The
-// numbers do not, since a second end can have that of any epoch, and the operator's ledger may be damaged or gone.
+// mayBeASecondEnd reports whether k is of a roster that the operator has left, and nothing shows it to be that roster's
+// true last checkpoint. Its number is no proof: a forged end can have any epoch's number, and the operator's ledger may
+// be too damaged to compare.
 func (o Knowledge) mayBeASecondEnd(k *cert.CertifiedCheckpoint) bool {
 	followed := o.Newest != nil && SignedUnder(o.Newest) > SignedUnder(k) && o.Newest.Prev == k.Digest()
 	return SignedUnder(k) < o.Roster && k.Digest() != o.Outset && !followed
 }
 
-// IsWorthless reports whether the operator's own checkpoint is one that it may not go on from. A void one counts only outside a session,
-// since the operator ends a session itself when it hears of the rival.
+// IsWorthless reports whether the operator's own checkpoint k is outdated or has been shown false, so that the operator
+// must not resume from it. A void checkpoint counts only outside a session, because an operator in a session ends that
+// by itself when it hears of the rival roster.
 func (o Knowledge) IsWorthless(k *cert.CertifiedCheckpoint) bool {
 	return IsOutdated(o.Verifier, k) || Disproves(o.Newest, k) || outlasts(k, o.Roster, o.Epoch) || !o.InSession && IsVoid(o.Verifier, k)
 }
 
-// LogIsDisprovedBy reports whether a checkpoint shows that the operator's log is of a forged ledger, which it may be unable to read. The
-// log has then gone on under an earlier roster, or begun the checkpoint's own, at a later number than the checkpoint's epoch began at.
+// LogIsDisprovedBy reports whether checkpoint k shows that the operator's write-ahead log belongs to a forged ledger.
+// It needs only the signer's standing, since that ledger may be unreadable. The log is disproved if, past the number at
+// which k's epoch began, it was still under an earlier roster or had yet to begin k's.
 func (o Knowledge) LogIsDisprovedBy(k *cert.CertifiedCheckpoint) bool {
 	if k.Certificate == nil || o.Lost {
 		return false

@@ -25,8 +25,8 @@ func SignedUnder(k *cert.CertifiedCheckpoint) uint64 {
 	return k.Certificate.Members[0].Header.Roster
 }
 
-// RosterOf returns the version of the roster that vouches for a checkpoint: the one that its signers name, or that the rescue
-// made which restarts there. It is 0 if there is neither, as for checkpoint 0.
+// RosterOf returns the version of the roster that vouches for a checkpoint. That is the roster which its signers name,
+// or, for the checkpoint at which a rescue restarts, the rescue's. It is 0 if there is neither, as for checkpoint 0.
 func RosterOf(v *cert.Verifier, k *cert.CertifiedCheckpoint) uint64 {
 	if k.Certificate != nil && len(k.Certificate.Members) > 0 {
 		return k.Certificate.Members[0].Header.Roster
@@ -39,17 +39,19 @@ func RosterOf(v *cert.Verifier, k *cert.CertifiedCheckpoint) uint64 {
 	return 0
 }
 
-// RosterIsOutdated reports whether every epoch of a roster is known to have ended. A change of roster is certified only once every
-// shard has taken up the change before it, so that holds for all but the last two.
+// RosterIsOutdated reports whether every epoch of a roster is known to have ended. That is true of all rosters but the
+// last two, because a change is certified only once every shard has taken up the change before it.
 func RosterIsOutdated(v *cert.Verifier, version uint64) bool { return version+1 < v.Roster().Version() }
 
-// IsOutdated reports whether a verified checkpoint is of an outdated roster, or from before a rescue, which may have retired
-// any number of keys at once. One that has no signers is where the registry began, or where a rescue restarted it.
+// IsOutdated reports whether a verified checkpoint is of an outdated roster, or from before a rescue, which may have
+// retired any number of keys at once. A checkpoint with no signers is one at which the registry began, or at which a
+// rescue restarted it.
 func IsOutdated(v *cert.Verifier, k *cert.CertifiedCheckpoint) bool {
 	return RosterIsOutdated(v, cmp.Or(SignedUnder(k), v.LastRescue(), 1)) || k.Certificate != nil && v.Rescued(k.Certificate.Members[0].Header)
 }
 
-// IsVoid reports whether a checkpoint that once verified fails to, because its roster has given way to another of that version.
+// IsVoid reports whether a checkpoint that once verified no longer does, because a rival roster of the same version has
+// replaced its own.
 func IsVoid(v *cert.Verifier, k *cert.CertifiedCheckpoint) bool {
 	return k.Certificate != nil && RosterOf(v, k) > 1 && errors.Is(v.Checkpoint(k, k.Shard), cert.ErrInvalid)
 }
@@ -64,8 +66,9 @@ func MayBeForged(v *cert.Verifier, k *cert.CertifiedCheckpoint) bool {
 	return errors.Is(v.Checkpoint(k, k.Shard), cert.ErrRetired) || IsVoid(v, k)
 }
 
-// inReach reports whether the shard can have got as far as a checkpoint, but for a rescue of which the operator has yet to hear. Wherever
-// retired keys lead it, what it signs there is then below the next restart, and void once there has been one.
+// inReach reports whether the shard can have reached a checkpoint's number without a rescue that the operator has yet
+// to hear of. An operator believes no higher number. So even if retired keys mislead it, all that it signs is numbered
+// below the next rescue's restart, and is void after that rescue.
 func inReach(v *cert.Verifier, k *cert.CertifiedCheckpoint) bool {
 	return k.Number < v.LastRestart(k.Shard)+cert.Lifetime
 }

@@ -12,7 +12,8 @@ import (
 type Conn struct {
 	net.Conn
 	Source *Source
-	// RetryAfter is zero unless the connection is in the lobby. Its handler must then serve nothing, and name this time.
+	// RetryAfter is nonzero if the gate had no place for the connection, and has only let it into the lobby. Its
+	// handler must then serve nothing, and tell the client to return after this time.
 	RetryAfter time.Duration
 
 	gate      *Gate
@@ -55,28 +56,30 @@ func (c *Conn) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// giveWay lets more urgent work go before that of a stranger's connection, which is about to deal with so many bytes.
+// giveWay holds up a stranger's connection before it handles so many bytes, if the process has more urgent work.
 func (c *Conn) giveWay(bytes int) {
 	if c.IsStranger() {
 		GiveWay(bytes)
 	}
 }
 
-// GiveWay is that for a stranger's request which has come by another way.
+// GiveWay is like Conn.giveWay, for a stranger's request that has not come over a Conn.
 func GiveWay(bytes int) {
 	const smallMessage = 2048
 	parallel.GiveWay(1 + bytes/smallMessage)
 }
 
-// IsStranger is false for trusted addresses, for exempt parties, and for the addresses that those have called from, where their next
-// handshakes begin.
+// IsStranger reports whether the connection has no special standing. It is false for a trusted address and for an
+// exempt party, such as a peer. It is also false for an address that such a party has called from, so that its next
+// handshake is not held up.
 func (c *Conn) IsStranger() bool { return c.from != nil && !c.favoured && !c.exempt.Load() }
 
 // NetConn returns the socket, for those who set its options.
 func (c *Conn) NetConn() net.Conn { return c.Conn }
 
-// Begin reports whether the connection may begin a request that lasts so long at most. If so, the gate will not close it before
-// then. If not, the handler must refuse the request: the connection has been dismissed, and will be gone sooner or is already.
+// Begin asks whether the connection may begin a request that lasts at most life. If so, the gate will not close the
+// connection before then. If not, the handler must refuse the request, because the connection has lost its place and
+// will be closed sooner.
 func (c *Conn) Begin(life time.Duration) bool {
 	now := time.Now()
 	end := now.Add(life)
@@ -113,9 +116,9 @@ func (c *Conn) closeWhenOver() {
 	}
 }
 
-// Exempt takes a connection out of the gate's count, even out of its lobby, and has it paid for by another source. It is for
-// one that has proved to be from a party such as an operator, whose connections the caller must bound itself. That party's
-// address is favoured in the lobby from then on. Only the goroutine that reads may call Exempt.
+// Exempt frees a connection of the gate's limits, even one in the lobby, and charges it to another source. It is for a
+// caller that has proved to be a known party, such as an operator. The handler must then bound that party's connections
+// itself. From then on the lobby favours the party's address. Only the goroutine that reads may call Exempt.
 func (c *Conn) Exempt(party any, source *Source) {
 	c.Source, c.RetryAfter = source, 0
 	c.exempt.Store(true)

@@ -7,7 +7,7 @@ import (
 
 const unlimitedFiles = 1 << 30
 
-// filesOf returns how many files a connection takes, as it comes from the system's listener or from a simulated network.
+// filesOf returns how many file descriptors a connection takes. One from a simulated network takes none.
 func filesOf(raw net.Conn) int64 {
 	if _, isSocket := raw.(syscall.Conn); isSocket {
 		return 1
@@ -15,14 +15,17 @@ func filesOf(raw net.Conn) int64 {
 	return 0
 }
 
-// mostSockets returns how many connections a server may accept, trusted ones included, if it may have so many files open. The
-// rest are for its disk and its own links: an operator that cannot open its next file must stop.
+// mostSockets returns how many connections a server may accept, trusted ones included, given its limit on open files.
+// Some files are held back for its disk and its own links, because an operator that cannot open its next file must
+// stop.
 func mostSockets(files int) int { return files - min(files/4, 1024) }
 
-// Among returns the limits for one of so many gates of a process, with no more Connections than the process has files for.
+// Among returns the limits for each of a process's gates, with Connections lowered to what the process has file
+// descriptors for.
 //
-// A gate that runs out of files can only hang up on whoever comes next, be it a peer. One that runs out of places makes room. So the
-// places must run out first, and leave files for the lobby, for dismissed connections and for those that are exempt.
+// A gate that runs out of descriptors must hang up on whoever comes next, even a peer. One that runs out of places can
+// dismiss a stranger instead. So the places must run out first, and leave descriptors for the lobby, for dismissed
+// connections and for exempt ones.
 func (l Limits) Among(gates int) Limits {
 	sockets := mostSockets(openFiles()) / gates
 	exempt := min(sockets/4, 512)

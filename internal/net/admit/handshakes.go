@@ -8,10 +8,10 @@ import (
 )
 
 const (
-	// handshakeBurst is the part of a second's handshakes that may begin at once.
+	// handshakeBurst is the fraction of a second's budget for handshakes that may be spent at once.
 	handshakeBurst = 0.2
-	// Sources that hold manyConnections already have only a part of the handshakes between them. Each connection takes memory,
-	// and taking much at once stalls a process in a virtual machine.
+	// All the sources that hold manyConnections or more share just manyShare of the budget for handshakes. Each
+	// connection takes memory, and a process in a virtual machine stalls if it takes much memory at once.
 	manyConnections, manyShare = 32, 0.125
 	// handshakeWait is how long a connection may wait for its turn. Its client will not wait much longer.
 	handshakeWait = 3 * time.Second

@@ -8,8 +8,9 @@ import (
 // turnBytes is how much a source is sent in one turn. A small reply waits for one turn of each source that is drawing much.
 const turnBytes = 4 << 10
 
-// Write pauses while strangers together have been sent more than Gate.Replies allows. It counts the bytes as they go to the socket, so
-// it bounds replies of every kind. Sources then take turns, however many connections each has, and so one that draws little hardly waits.
+// Write pauses while strangers together have been sent more than Gate.Replies allows. It counts the bytes as they go to
+// the socket, so it bounds replies of every kind. Sources wait in turn, however many connections each has, so one that
+// reads little hardly waits.
 func (c *Conn) Write(p []byte) (written int, _ error) {
 	if !c.IsStranger() {
 		return c.Conn.Write(p)
@@ -40,7 +41,8 @@ func (c *Conn) awaitReplyTurn(bytes int) error {
 	case <-c.closed:
 		return net.ErrClosed
 	}
-	// Hanging up does not end the turn, or a source could put any number of them ahead of the others'.
+	// The source's turn lasts until the bytes are paid for, even if it hangs up. Otherwise it could queue any number of
+	// turns ahead of other sources, by hanging up after each.
 	paid := make(chan struct{})
 	time.AfterFunc(c.gate.Replies.owe(bytes), func() {
 		<-c.from.replyTurn

@@ -11,18 +11,20 @@ import (
 	"time"
 )
 
-// usageHalfLife is about how long a Gate remembers a source that has left, so that leaving gains little.
+// usageHalfLife is how fast a Usage decays. A Gate remembers a source for about as long after it has left, so a source
+// gains little by reconnecting.
 const usageHalfLife = 2 * time.Second
 
-// Usage counts time by the monotonic clock from started. If the wall clock were set back, the sources that had come before the step would
-// seem to have had more than any mob since, and would never get another turn.
+// started is the origin from which Usage counts time, by the monotonic clock. With the wall clock, a step backwards
+// would make the sources from before the step seem the heaviest users of all, and they would never get another turn.
 var started = time.Now()
 
-// A Usage is how much of the budgets that all share a source has lately had, counted as the time that they took to earn it. If sources
-// took turns by requests, a few dozen with costly ones would keep everybody else waiting. So whoever has had least goes first.
+// A Usage measures how much a source has lately taken of the budgets that all share, as the time that those took to
+// earn it. The source with the least usage is served first. If sources simply took turns, a few dozen with costly
+// requests would keep everybody else waiting.
 type Usage struct {
-	// level is the bits of a float64: the half-life, counted from 1970, in which the usage will have decayed to a nanosecond. Levels
-	// can be compared without regard to when each was last changed.
+	// level holds the bits of a float64, which says when the usage will have decayed to a nanosecond, in half-lives
+	// since 1970. So two levels can be compared without first decaying both to the present.
 	level atomic.Uint64
 }
 
@@ -45,11 +47,12 @@ func (u *Usage) Compare(other *Usage) int {
 	return cmp.Compare(math.Float64frombits(u.level.Load()), math.Float64frombits(other.level.Load()))
 }
 
-// A Turnstile is a budget that all sources share, and wait for in the order of their Usage. It earns a second each second, and saves up
-// one at most. The zero Turnstile is ready for use.
+// A Turnstile is a budget of time that all sources share. It earns one second each second, and saves up one at most.
+// Sources that wait for it are served in the order of their Usage, the least first. The zero Turnstile is ready for
+// use.
 type Turnstile struct {
 	mu      sync.Mutex
-	spent   time.Time // all that was earned until then
+	spent   time.Time // what was earned up to this time has been spent
 	waiting []*passage
 	timer   *time.Timer
 }
@@ -60,8 +63,8 @@ type passage struct {
 	ended  chan error
 }
 
-// Pass waits until a source may spend some time of the budget, or ctx ends. If more than room would be waiting, the one that would
-// go last gets an error at once.
+// Pass waits until a source may spend cost from the budget, or ctx ends. At most room callers may wait. If there would
+// be more, the one that would be served last gets an error at once.
 func (t *Turnstile) Pass(ctx context.Context, source *Source, cost time.Duration, room int) error {
 	p := &passage{source, cost, make(chan error, 1)}
 	t.change(func() {
@@ -80,7 +83,8 @@ func (t *Turnstile) Pass(ctx context.Context, source *Source, cost time.Duration
 
 var errNoRoom = errors.New("too many are waiting")
 
-// turnAwayLast ends the newest wait of the source that has most waiting, or else has lately had most.
+// turnAwayLast fails one waiting call: the newest of the source that has the most waiting. Between equal sources, it
+// takes the one with the higher Usage.
 func (t *Turnstile) turnAwayLast() {
 	last, counts := t.waiting[0], map[*Source]int{}
 	for _, p := range t.waiting {

@@ -8,10 +8,11 @@ import (
 	"github.com/ark-registry/ark/internal/net/wire"
 )
 
-// A speaker is a connection for votes or for proposals. It sends those as briefs, and keeps them to be sent again as spares.
+// A speaker is a connection for votes or proposals. It shortens each message to a brief, in which a hash that the
+// connection has lately carried is replaced by a reference. It also keeps the message, to be sent again as a spare.
 //
-// Most of their bytes are hashes that the connection has just carried. A report repeats its batch's header, a commit repeats the digest of
-// its prepare, and the leader's blocks name each bundle once for every operator's receipt.
+// Such hashes are most of the bytes. A report repeats its batch's header, a commit repeats the digest of its prepare,
+// and the leader's blocks name each bundle once for every operator's receipt.
 type speaker struct {
 	transport.Conn
 	link *Link
@@ -37,7 +38,7 @@ func (c *speaker) Send(m wire.Message) {
 	}
 }
 
-// A lazyMemo takes no memory on the many connections that carry no briefs.
+// A lazyMemo allocates its codec.Memo at first use, since most connections carry no briefs.
 type lazyMemo struct{ memo *codec.Memo }
 
 func (l *lazyMemo) get() *codec.Memo {

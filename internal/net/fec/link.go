@@ -1,15 +1,16 @@
 // Package fec keeps one lost packet between two operators from delaying any claim.
 //
-// TCP sends a lost packet again a round trip later, and holds up all that follows it on that connection. A claim waits for seven messages
-// in a row, and beside four silent liars it waits for every honest operator's. So at a loss of one packet in a thousand, over a tenth of all
-// claims would meet such a stall. Two operators have several connections, and two of those seldom stall together. This package adds
-// forward error correction across them:
+// TCP sends a lost packet again a round trip later, and holds up all that follows it on that connection. A claim waits
+// for seven messages in a row, and if four operators are silent it waits for those of all the other nine. So at a loss
+// of one packet in a thousand, over a tenth of all claims would meet such a stall. But two operators have several
+// connections, which seldom stall together, and this package adds forward error correction across them:
 //
-//   - pieces.go cuts a bundle of claims into parts, adds their XOR, and sends each on another connection.
-//   - spares.go sends votes and blocks a second time, in the packets of bundles and shares.
+//   - pieces.go cuts a bundle of claims into pieces, adds their XOR, and sends each on a different connection.
+//   - spares.go sends a second copy of each vote and block, called a spare, in the packets of bundles and shares.
 //
-// turnout.go says when each is worth its bytes, and briefs.go shortens votes and blocks at all times. outcomes.go does that for mirrors.
-// Those who use the connections send and receive only whole messages. journal/lost-packets.md has the measurements.
+// turnout.go decides when each is worth its bytes. briefs.go shortens votes and blocks at all times, and outcomes.go
+// does the same for what mirrors are sent. Users of the connections send and receive only whole messages.
+// journal/lost-packets.md has the measurements.
 package fec
 
 import (
@@ -46,11 +47,12 @@ func New(size roster.Size, self int) (links Set) {
 	return links
 }
 
-// Needed reports whether claims have flowed while voters were few, since the last call. The caller should then watch its link.
+// Needed reports whether, since the last call, claims have flowed while several peers were silent or late. Pieces or
+// spares are then being sent, so the caller should watch for a full link, and BackOff if it finds one.
 func (s Set) Needed() bool { return s[0].turnout.needed.Swap(false) }
 
-// BackOff stops pieces and spares for a while. It is for an operator whose link or processors are full, where they would lengthen the queue
-// for every claim in order to save a few from a stall.
+// BackOff stops pieces and spares for a while. An operator calls it when its link or its processors are full, since the
+// extra bytes would then delay every claim in order to save a few from a stall.
 func (s Set) BackOff() { s[0].turnout.backOff() }
 
 // Out takes a connection that the operator has dialled for a channel, and returns what to use in its place.
@@ -72,8 +74,8 @@ func (l *Link) Out(channel wire.Channel, conn transport.Conn) transport.Conn {
 // In takes a connection that the seat has dialled, and returns what to use in its place.
 func (l *Link) In(conn transport.Conn) transport.Conn { return &incoming{Conn: conn, link: l} }
 
-// A carrier is a connection for shares. It takes the spares along while this seat sends no bundles. Otherwise it leaves them to the
-// strands, each of which has fewer packets and so stalls less often.
+// A carrier is a connection for shares. While this seat sends no bundles, it takes the spares along with the shares.
+// Otherwise the spares go with the bundles, whose connections each carry fewer packets and so stall less often.
 type carrier struct {
 	transport.Conn
 	link *Link
@@ -84,7 +86,8 @@ func (c *carrier) Send(m wire.Message) {
 	sendTogether(c.Conn, m, c.link.spares.take(bundleGap))
 }
 
-// sendTogether is given spares that are encoded already, so that they follow in time to leave in the same write.
+// sendTogether sends a message and then some spares. The spares must be encoded already, so that they are queued in
+// time to leave in the same write.
 func sendTogether(conn transport.Conn, m wire.Message, spares []*wire.Spare) {
 	conn.Send(m)
 	for _, spare := range spares {
@@ -92,7 +95,8 @@ func sendTogether(conn transport.Conn, m wire.Message, spares []*wire.Spare) {
 	}
 }
 
-// A strand is a connection that shares its bundles out among all the strands.
+// A strand is one of a link's connections for bundles of claims. A bundle that is sent on any strand is spread over all
+// of them.
 type strand struct {
 	transport.Conn
 	link *Link
@@ -124,7 +128,8 @@ func (c *strand) sendInPieces(bundle *wire.Bundle) {
 	}
 }
 
-// takeTurns returns a connection for each piece of a bundle of some size. While a seat changes hands, some strands lead to the other key.
+// takeTurns chooses a connection for each piece of a bundle of some size. It takes only strands that lead to the same
+// key as this one, since during a handover the seat's old and new keys both have some.
 func (c *strand) takeTurns(size int) []transport.Conn {
 	l := c.link
 	l.mu.Lock()

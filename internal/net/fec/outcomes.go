@@ -7,9 +7,10 @@ import (
 	"github.com/ark-registry/ark/internal/net/wire"
 )
 
-// Most of an outcome is signatures and hashes that the same mirror has just been sent. The claims of one block share the operators' word on
-// their losses, those of one race share the winner's proof, and all share the operators' batches. The later the registry is, the more outcomes
-// mirrors watch for, and the more those share. So a certified mirror is sent its outcomes as briefs.
+// An operator sends its relays their outcomes as briefs, in which bytes that the connection has lately carried are
+// replaced by references. Most of an outcome is such bytes. The claims of one block share the operators' signatures on
+// their losses, those of one race share the winner's proof, and all share the operators' batches. The saving is
+// greatest when the registry is behind, as relays then wait for more outcomes at once.
 
 // ToMirror takes a connection that a certified mirror has dialled, and returns what the operator is to use in its place.
 func ToMirror(conn transport.Conn) transport.Conn { return &briefer{Conn: conn} }

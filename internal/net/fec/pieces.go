@@ -49,14 +49,15 @@ var (
 	errBacklog = errors.New("too many bundles lack some of their pieces")
 )
 
-// An assembly puts one seat's bundles together again.
+// An assembly rebuilds one seat's bundles from their pieces.
 type assembly struct {
 	mu      sync.Mutex
 	puzzles map[uint64]*puzzle
 	held    int // bytes
 }
 
-// A puzzle is a bundle of which some pieces have come. It stays after it is solved, until the last one has.
+// A puzzle holds the pieces of one bundle as they come. The bundle can be rebuilt with one piece missing, and the
+// puzzle is kept until that one has come too.
 type puzzle struct {
 	size, parts, came int
 	pieces            [][]byte // by index; nil once it is solved
@@ -80,10 +81,11 @@ func (a *assembly) add(piece *wire.Piece) (wire.Message, error) {
 	return m, nil
 }
 
-// place returns a bundle's pieces when all but one have come.
+// place stores a piece, and returns all the bundle's pieces once only one is missing.
 //
-// A message may be lost only with a connection, or its sender would never send it again. So when there is no more room, place forgets all
-// pieces and fails. That also clears away the ones whose fellows were lost with earlier connections.
+// If memory for pieces is full, place forgets them all and fails, which closes the connection. It must not drop a piece
+// silently, because a sender retransmits only after a broken connection. This also clears away bundles whose other
+// pieces were lost with earlier connections.
 func (a *assembly) place(piece *wire.Piece) (pieces [][]byte, _ error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()

@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	// mostWaiting is how many messages wait to be taken along. While no claims flow, nothing takes them, and the oldest are dropped.
+	// mostWaiting is how many spares may wait for a bundle or a share to travel with. While no claims flow there is
+	// none, and the oldest spares are dropped.
 	mostWaiting = 8
 	// spareRate bounds the bytes of spares that go to one peer in a second. A leader needs about 500,000 when all lanes are busy.
 	// Liars can make blocks three times as large, and must not have all of that sent twice.
@@ -49,10 +50,10 @@ func positionOf(m wire.Message) (_ series, _ position, ok bool) {
 	return 0, position{}, false
 }
 
-// spares are the second copies between this operator and one seat.
+// spares holds the second copies of votes and blocks between this operator and one seat.
 //
-// The first copy always reaches the core, in its order. A spare does only if it has overtaken the first, so it is merely a message that
-// comes twice, and nothing is lost with it.
+// The first copy of a message always reaches the core, in order. A spare is delivered only if it has overtaken the
+// first copy. The core then just sees a message twice, and loses nothing if a spare is dropped.
 type spares struct {
 	mu      sync.Mutex
 	waiting []wire.Message
@@ -61,7 +62,7 @@ type spares struct {
 	heard   [allSeries]position // of the last first copies
 }
 
-// keep notes a message that has been sent.
+// keep queues a spare of a message that has just been sent.
 func (s *spares) keep(m wire.Message) {
 	if _, _, ok := positionOf(m); !ok {
 		return
@@ -74,7 +75,8 @@ func (s *spares) keep(m wire.Message) {
 	s.waiting = append(s.waiting[max(len(s.waiting)+1-mostWaiting, 0):], m)
 }
 
-// take returns the spares that are waiting, as far as the budget goes, unless the first has waited for less than some time.
+// take returns the spares that are waiting, as many as the budget allows. It returns none if the oldest has waited for
+// less than after.
 func (s *spares) take(after time.Duration) (taken []*wire.Spare) {
 	for _, m := range s.takeWaiting(after) {
 		if encoded, err := wire.Append(nil, m); err == nil && s.budget.AllowN(time.Now(), len(encoded)) {
@@ -93,7 +95,7 @@ func (s *spares) takeWaiting(after time.Duration) (waiting []wire.Message) {
 	return waiting
 }
 
-// hear notes a first copy.
+// hear notes that a message's first copy has arrived, so that its spare will be ignored.
 func (s *spares) hear(m wire.Message) {
 	if kind, at, ok := positionOf(m); ok {
 		s.mu.Lock()

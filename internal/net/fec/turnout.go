@@ -11,18 +11,20 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// mostLag is by how many blocks a peer's prepares may trail a quorum's, and still come in time to stand in for one that has stalled. In a
-// rush that is about 100 ms.
+// mostLag is how many blocks a peer's prepares may trail a quorum's before the peer counts as late. Within that, about
+// 100 ms in a rush, its vote can still stand in for one that has stalled.
 const mostLag = 6
 
-// backOffFor is long beside the few tenths of a second in which an operator finds that its link is full again.
+// backOffFor is how long BackOff lasts. An operator needs a few tenths of a second to find that its link is full again,
+// so the link is full for only a small part of the time.
 const backOffFor = 5 * time.Second
 
-// A turnout tells how many peers are silent or late with their votes.
+// A turnout counts the peers that are silent or late with their votes, to decide whether pieces and spares are worth
+// sending.
 //
-// While all vote promptly, a quorum simply does without the one whose connection has stalled, and pieces and spares would cost an eighth more
-// bytes for next to nothing. So they are sent only as the voters become few. The votes are not verified here: liars who send false ones
-// can have a stall cost what it would without this package, and no more.
+// While all vote promptly, a quorum simply does without a peer whose connection has stalled, and pieces and spares
+// would add an eighth to the bytes for next to nothing. So they are sent only when voters become few. The votes are not
+// verified here. By sending false ones, liars can at worst switch this package off.
 type turnout struct {
 	size   roster.Size
 	self   int
@@ -66,14 +68,15 @@ func (t *turnout) backOff() {
 	t.resumeAt = time.Now().Add(backOffFor)
 }
 
-// noteClaims is called as shares are sent, which every operator does for every block of claims.
+// noteClaims notes that claims are flowing. It is called whenever shares are sent, which every operator does for every
+// block of claims.
 func (t *turnout) noteClaims() {
 	if lagging, _ := t.laggards(); t.isLow(lagging) {
 		t.needed.Store(true)
 	}
 }
 
-// isLow reports whether half as many peers lag as may lie.
+// isLow reports whether the lagging peers number at least half of the liars that the roster tolerates.
 func (t *turnout) isLow(lagging int) bool { return 2*lagging >= t.size.Liars() }
 
 func (t *turnout) needsSpares() bool {
@@ -81,7 +84,8 @@ func (t *turnout) needsSpares() bool {
 	return affordable && t.isLow(lagging)
 }
 
-// needsPieces reports whether a quorum has no voter to spare. Pieces cost more than spares, and gain little until then.
+// needsPieces reports whether so many peers lag that a quorum needs all the others. Pieces cost more than spares, and
+// gain little until then.
 func (t *turnout) needsPieces() bool {
 	lagging, affordable := t.laggards()
 	return affordable && lagging == t.size.Liars()

@@ -1,7 +1,8 @@
 // Package headerlines bounds the number of header lines in an HTTP/1 request.
 //
-// net/http bounds only their bytes, and builds a map of them before any handler can count that against a budget. A
-// request of 16 kB with 2,700 short lines, which never ends, would hold 220 KiB. HTTP/2 charges for each line itself.
+// net/http bounds only their bytes, and builds a map of them before any handler can charge that to a budget. So an
+// attacker's request of 16 kB, with 2,700 short lines and no end, would hold 220 KiB of memory. HTTP/2 has its own
+// limit on lines.
 package headerlines
 
 import (
@@ -21,8 +22,9 @@ const MaxLines = 100
 // handshakePatience is how long a caller has for its TLS handshake.
 const handshakePatience = 5 * time.Second
 
-// Serve is server.Serve with that bound. It speaks TLS if the server has a TLSConfig, and HTTP/2 if that offers "h2".
-// It takes the server's ConnState. The server's ConnContext is given each connection as the listener gave it.
+// Serve is like server.Serve, but refuses a request with more than MaxLines header lines. It speaks TLS if the server
+// has a TLSConfig, and HTTP/2 if that offers "h2". It overwrites the server's ConnState. The server's ConnContext is
+// given each connection as the listener gave it.
 func Serve(server *http.Server, listener net.Listener) error {
 	server.ConnState = func(c net.Conn, state http.ConnState) {
 		if counted, ok := c.(interface{ expectRequest() }); ok && state == http.StateIdle {
@@ -52,8 +54,9 @@ func unwrap(c net.Conn) net.Conn {
 
 // A conn counts the lines that it reads, from the start of a request to the blank line that ends its headers.
 //
-// The server may have read 4 KiB of a request ahead, if a caller has not waited for the reply before. Those go
-// uncounted, and may be followed by lines of a body that are counted. No browser pipelines so.
+// The count can be off if a caller sends a request before it has the previous reply, which no browser does. The server
+// may then have read 4 KiB of that request ahead. Those lines go uncounted, and lines of its body may be counted
+// instead.
 type conn struct {
 	net.Conn
 	lines    atomic.Int32 // of the request so far, or inBody
@@ -106,7 +109,7 @@ func (c *conn) CloseWrite() error {
 	return nil
 }
 
-// An encryptedConn has the server set each request's TLS field.
+// An encryptedConn is a conn over TLS. It exposes the TLS state, so that net/http sets each request's TLS field.
 type encryptedConn struct{ *conn }
 
 func (c encryptedConn) ConnectionState() tls.ConnectionState {
@@ -123,7 +126,8 @@ func (l plainListener) Accept() (net.Conn, error) {
 	return &conn{Conn: c}, nil
 }
 
-// A tlsListener gives connections whose handshakes are over, since only then is their protocol known.
+// A tlsListener returns each connection only after its TLS handshake, since only then is it known whether it speaks
+// HTTP/1 or HTTP/2.
 type tlsListener struct {
 	net.Listener
 	ready chan net.Conn

@@ -32,8 +32,8 @@ type Answer struct {
 	Asks       int    // likewise
 	Statements []Statement
 	Items      []Item
-	// Siblings are the hashes that the paths need, in the order of a walk from left to right. Those that are zero are left out, and Empty
-	// says for each how many of Siblings come between it and the zero before.
+	// Siblings are the hashes that the paths need, in the order of a walk from left to right. Hashes that are zero are
+	// left out. For each of those, Empty has the number of Siblings since the previous zero.
 	Siblings []byte
 	Empty    []int
 }
@@ -50,7 +50,7 @@ func (p *Answer) Code(c *codec.Codec) {
 	codec.List(c, &p.Empty, maxSiblings, func(gap *int, c *codec.Codec) { codec.Uint(c, gap, maxSiblings) })
 }
 
-// A Statement is what one operator's cert.Statement does not share with all the others.
+// A Statement holds the fields of one operator's cert.Statement that can differ between the operators of an answer.
 type Statement struct {
 	Seat       int
 	Same       bool // its checkpoint and exceptions are those of the statement before, and are left out

@@ -7,8 +7,9 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// The paths of an answer make up a part of the tree of names, and both ends walk that part alike. Where all the paths through a node turn
-// the same way, the other child's hash is needed. Where they part, the reader can work out both.
+// The paths of an answer together form a part of the tree of names, which Pack and Unpack walk in the same order. Where
+// all the paths through a node turn the same way, the other child's hash must be sent. Where they part, the reader can
+// compute both hashes.
 
 // endAt reports whether any of the paths through a node ends there, and whether all do.
 func endAt(paths []path, depth int) (some, all bool) {
@@ -32,7 +33,8 @@ func isKnown(paths []path, depth int) bool {
 	return slices.ContainsFunc(paths, func(p path) bool { return depth < p.known })
 }
 
-// firstUnknown skips the levels below a node at which there is nothing to send: those that the reader has of a path that runs alone.
+// firstUnknown returns the depth at which a walk must next send a hash. Where one path runs alone, it skips the levels
+// that the reader has already.
 func firstUnknown(paths []path, depth int) int {
 	if len(paths) > 1 {
 		return depth
@@ -74,8 +76,9 @@ type unpacker struct {
 	failed   bool
 }
 
-// walk fills in the siblings below a node, but for those that the reader knows. It returns the node's hash only if that is wanted, as
-// another path's sibling or a part of one. Verifying will hash each path anyway.
+// walk fills in the siblings below a node, except those that the reader has already. It computes the node's hash only
+// if wanted is set, which means that another path needs it for a sibling. Other hashes are left to the verifier, which
+// computes them anyway.
 func (u *unpacker) walk(paths []path, depth int, wanted bool) (hash record.Digest) {
 	depth = firstUnknown(paths, depth)
 	if some, all := endAt(paths, depth); some || u.failed {

@@ -5,14 +5,15 @@ import (
 	"sync"
 )
 
-// Buffers are shared, so that an idle connection holds none. They are kept apart by size, because a connection is charged for all the
-// room that it holds. If a small reply could get the buffer of a large one, a few hundred readers would fill a Pool, and be closed for it.
-// The largest have room for a reply with pages, which is a little over a megabyte.
+// Buffers are pooled, so that an idle connection holds none. There is a pool for each size, because a connection is
+// charged for the whole capacity that it holds. If a small reply could get the buffer of a large one, a few hundred
+// readers would fill a Pool, and be closed for it. The largest buffers fit a reply with pages, which is a little over a
+// megabyte.
 const smallestShift, largestShift = 10, 21
 
 var (
 	buffers [largestShift + 1]sync.Pool // of which each holds buffers of 1<<index bytes
-	// scratches are for encoding a message, whose size is not known beforehand. No connection holds one.
+	// scratches are buffers for encoding a message, whose size is not known beforehand. No connection keeps one.
 	scratches = sync.Pool{New: func() any { return new([]byte) }}
 )
 

@@ -11,13 +11,15 @@ import (
 	"github.com/ark-registry/ark/internal/net/wire"
 )
 
-// Our connections are long, mostly far below their path's capacity, and suddenly busy. Left alone, TCP serves that badly in three
+// Ark's connections are long-distance, mostly idle, and then suddenly busy. TCP's defaults serve that badly in three
 // ways, which this file mends as far as the system allows. journal/links.md has the measurements.
 //
-//   - A congestion control that takes every lost packet for congestion cannot carry a landrush across an ocean. So we ask for BBR.
-//   - Every ten seconds BBR all but stops for 200 ms and a round trip, to drain a queue that our traffic has not built. So a
-//     connection that has nothing waiting starts BBR afresh before then, which keeps its window.
-//   - A window grows only when it is used, and takes several round trips to do so. So a link fills it with padding beforehand.
+//   - A congestion control that takes every lost packet for congestion cannot carry a rush of claims across an ocean.
+//     So we ask for BBR.
+//   - Every ten seconds BBR all but stops for 200 ms and a round trip, to drain a queue that our traffic has not built.
+//     So a connection that has nothing waiting restarts BBR before then, which keeps its window.
+//   - The congestion window grows only when it is used, and takes several round trips to do so. So a link sends padding
+//     to open it before the load comes.
 const (
 	renewEvery = 5 * time.Second
 	warmEvery  = time.Second
@@ -30,13 +32,13 @@ const (
 	paddingBytes = 32 << 10
 )
 
-// deadAfter is how long what has been sent may go unacknowledged, before the connection is closed. TCP itself keeps trying for a
-// quarter of an hour, at pauses that grow to two minutes. So links that were kept through a partition would stay silent for up
-// to that long after it, where new ones work at once. The peer's kernel acknowledges, so a process that is merely paused or busy
-// keeps its connections until its buffers have been full for as long.
+// deadAfter is how long sent bytes may go unacknowledged before the connection is closed. TCP itself would retry for a
+// quarter of an hour, at pauses that grow to two minutes. After a partition, an old connection would then stay silent
+// for that long, whereas a new one works at once. Acknowledgements come from the peer's kernel, so a process that is
+// merely paused or busy keeps its connections, until its buffers have been full for deadAfter.
 const deadAfter = 10 * time.Second
 
-// A window is how a connection's sending stands in the kernel. The sizes are in bytes.
+// A window is the kernel's account of what a connection may send and has sent. The sizes are in bytes.
 type window struct {
 	size, inFlight, unsent int
 	roundTrip              time.Duration // the shortest
@@ -71,7 +73,8 @@ func RawConnOf(conn net.Conn) (syscall.RawConn, error) {
 	return nil, errors.ErrUnsupported
 }
 
-// A renewer keeps a connection on BBR, and BBR from pausing. A connection that ends within renewEvery costs it nothing.
+// A renewer switches a connection to BBR, and restarts BBR before each of the pauses that it makes every ten seconds.
+// It does nothing for a connection that ends within renewEvery.
 type renewer struct {
 	socket socket // nil once there is nothing to be done
 	last   time.Time
@@ -116,7 +119,7 @@ func (c *conn) keepWarm(s socket) {
 	for time.Sleep(warmEvery); !c.isClosed(); time.Sleep(warmEvery) {
 		w, known := s.window()
 		if known && w.wanted(c.limits.Warm) <= firstWindow {
-			return // The peer is so near that any window will do, and waking to look at this one would cost more than all else at rest.
+			return // The peer is so near that the first window is enough. Waking up to watch it would be most of what an idle operator does.
 		}
 		for ; w.padding(c.limits.Warm) > 0 && allowed.Allow(); w, _ = s.window() {
 			for bytes := w.padding(c.limits.Warm); bytes > 0; bytes -= paddingBytes {

@@ -40,7 +40,8 @@ func chooseControl(name string) func(fd int) error {
 
 func (s linuxSocket) useBBR() bool { return s.control(chooseControl("bbr")) }
 
-// restartBBR goes by way of Reno, which every Linux allows, since choosing the control that is in use does nothing.
+// restartBBR switches to Reno and back, because choosing the control that is already in use does nothing. Every Linux
+// allows Reno.
 func (s linuxSocket) restartBBR() {
 	s.control(chooseControl("reno"))
 	s.useBBR()
@@ -56,8 +57,8 @@ func (s linuxSocket) giveUpAfter(d time.Duration) {
 	})
 }
 
-// delayAcks lets acknowledgements ride on replies. Linux acknowledges the first packets of a connection one by one, and for a newcomer
-// who makes one request those are all of its packets.
+// delayAcks has acknowledgements wait for the reply and travel with it. Linux would send one for each of a connection's
+// first packets, and a client that makes one request has no other packets.
 func (s linuxSocket) delayAcks() {
 	s.control(func(fd int) error { return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0) })
 }

@@ -6,8 +6,9 @@ import (
 	"time"
 )
 
-// A Pool bounds the bytes that many connections hold together, in messages half received, being handled, or waiting to be
-// sent. Beyond that it closes those that have held the most for the longest, which are not the ones that keep up.
+// A Pool bounds the bytes that many connections hold together, in messages that are half received, being handled, or
+// waiting to be sent. Over its limit, it closes the connections that have held the most for the longest. A client that
+// keeps up is not among those.
 type Pool struct {
 	limit int64
 	held  atomic.Int64
@@ -50,8 +51,8 @@ func (p *Pool) set(h *holding, bytes int) {
 	}
 }
 
-// reserve takes room for a part of a large message. It waits while much is still to be let go by closed connections, or a
-// busy process could close them faster than their readers get to run.
+// reserve takes room for a part of a large message. It waits while closed connections have yet to free much of the
+// pool. Otherwise a busy process could close connections faster than their readers run and free their memory.
 func (p *Pool) reserve(bytes int, closed func() bool) bool {
 	if p == nil {
 		return true

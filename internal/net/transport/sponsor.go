@@ -7,8 +7,9 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// confide has a client prove a key to the server that holds pin, and stay anonymous to any other. In TLS 1.3 the client's certificate
-// leaves only after the server has proved its own, so an impostor does not even learn whose connection it has taken.
+// confide configures a sponsor's client to show its key only to a server that holds the key pin. To any other it stays
+// anonymous. In TLS 1.3 the client's certificate is sent after the server has proved its own, so an impostor does not
+// even learn who has called.
 func confide(cfg *tls.Config, key *record.PrivateKey, pin record.PublicKey) {
 	shown := new(tls.Certificate)
 	cfg.VerifyConnection = func(state tls.ConnectionState) error {

@@ -11,8 +11,8 @@ import (
 // A new client needs a recent checkpoint before it can seal a claim, and any message would come a round trip after the handshake. So the
 // server staples one to its certificate, in the field that TLS has for an OCSP response. That travels in the server's first flight.
 
-// wantsCheckpoint is offered in ALPN by a client that asks for that, and is never chosen. The checkpoint takes two more packets, which
-// readers and peers are spared.
+// wantsCheckpoint is the ALPN name by which a client asks for a stapled checkpoint. The server never chooses it as the
+// protocol. Readers and peers leave it out, since the checkpoint takes two more packets.
 const wantsCheckpoint = "ark/checkpoint"
 
 // Staple has the Acceptor show a shard's checkpoint to each client that asks for one, unless newest returns nil. It must be called

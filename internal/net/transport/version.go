@@ -33,9 +33,9 @@ func (d Dialer) offered() []int {
 	return spokenByClients
 }
 
-// noVersion is offered last by both ends, in every release. TLS alone cannot say why it found no protocol in common, so this
-// one is what remains when the registry and the shard are right and the versions are not. The server then lists its
-// versions, a byte each, and hangs up.
+// noVersion lets a client learn why it has no version in common with a server, which TLS alone cannot say. Both ends
+// offer it last, in every release. So it is chosen only if the registry and the shard are right and the versions are
+// not. The server then lists its versions, a byte each, and hangs up.
 const noVersion = 0
 
 // maxVersions bounds that list.
@@ -49,14 +49,15 @@ func protocol(registry record.Digest, version, shard int) string {
 	return fmt.Sprintf("ark/%d/%x/%d", version, registry[:8], shard)
 }
 
-// hasKey is offered in ALPN by a caller that will show a key, and is never chosen. It proves nothing, and only spares such a caller a
-// detour by way of an operator's porter.
+// hasKey is the ALPN name by which a caller announces that it will show a key, as peers and relays do. The operator
+// then handles the connection itself, instead of passing it to its porter. It proves nothing, and is never chosen as
+// the protocol.
 const hasKey = "ark/key"
 
 // HelloBytes is how much of a caller's first bytes AnnouncesKey needs.
 const HelloBytes = 512
 
-// AnnouncesKey reports whether those say that it will show a key.
+// AnnouncesKey reports whether a caller's first bytes announce that it will show a key.
 func AnnouncesKey(hello []byte) bool { return bytes.Contains(hello, []byte(hasKey)) }
 
 // parseProtocol reads a name that protocol made. TLS agrees only on one that this end has offered.

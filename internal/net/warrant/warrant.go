@@ -1,5 +1,6 @@
-// Package warrant is a seat's signed word that a mirror is its own. A client may give its writes to such a mirror
-// as it would to the operator, and count it as that seat. A warrant gives no vote, and no say in what a reader believes.
+// Package warrant defines a warrant: a seat's signed statement that a mirror is its relay. A client may give its writes
+// to that mirror as it would to the operator, and count it as that seat. A warrant gives no vote, and no say in what a
+// reader believes.
 package warrant
 
 import (
@@ -20,8 +21,8 @@ var (
 
 const maxAddress = 255
 
-// A Warrant certifies one mirror's key. It holds for as long as its signer has a seat, until it expires. The signer's own
-// operator can also be told to ignore it, and the mirror then has nowhere to pass writes on to.
+// A Warrant certifies one mirror's key. It is valid until it expires, or its signer loses its seat. To withdraw it
+// sooner, the administrator tells the operator to ignore it, after which the mirror has nowhere to pass writes on to.
 type Warrant struct {
 	Operator, Mirror record.PublicKey
 	Expires          uint64 // in seconds since 1970
@@ -48,7 +49,7 @@ func (w *Warrant) message(registry record.Digest) []byte {
 	return codec.Append(record.Tagged("ark/warrant", registry, 128), codec.Func(w.signed))
 }
 
-// Sign returns the warrant as an operator's.
+// Sign returns the warrant, signed with an operator's key.
 func (w Warrant) Sign(registry record.Digest, operator record.PrivateKey) *Warrant {
 	w.Operator = operator.Public()
 	w.Signature = operator.Sign(w.message(registry))

@@ -8,27 +8,34 @@ import (
 	"github.com/ark-registry/ark/internal/codec"
 )
 
-// Abridge is a relay's word to its operator, or a client's to its seat, that it remembers certificates, as an Abridger does, for the rest of this connection.
+// Abridge is sent by a relay to its operator, or by a client to its seat. It says that the sender will run an Abridger
+// for the rest of this connection, so Outcomes may be sent shortened.
 type Abridge struct{}
 
 func (m *Abridge) Code(*codec.Codec) {}
 
-// An Abridger keeps a seat from sending a relay or a client the same signatures for every claim. Most of an Outcome is the members of
-// its certificate, and all the records in one list of winners have the same ones. So each end of the connection remembers the
-// lists that have lately crossed it, and an Outcome of such a list travels with no members.
+// An Abridger shortens the Outcomes on one connection, so that a seat does not send a relay or a client the same
+// signatures for every claim. Each end runs one.
 //
-// The updates of one run of an Endorsement are answered one after another, and their members differ only in the way into that run. So each end
-// also remembers the last whole fast-path certificate, and the next of that run travels with one member, which has only that part of its path.
+// Most of an Outcome is the members of its certificate, and all the records in one list of winners have the same
+// members. So both ends remember the lists that have lately been sent, and another Outcome of such a list travels with
+// no members.
+//
+// The updates of one run of an Endorsement are answered one after another, and their members differ only in the first
+// steps of their Merkle paths. So both ends also remember the last whole fast-path certificate. The next one of that
+// run travels with a single member, which holds just those steps.
 //
 // Both ends must see every Outcome, in the same order. An Abridger is not safe for concurrent use.
 type Abridger struct {
-	// Both maps go by the first byte of a list's digest. The sender keeps no signatures, or each stranger could make it hold 256 old certificates.
+	// Both maps are keyed by the first byte of a list's digest. The sender keeps no signatures, or each stranger could
+	// make it hold 256 old certificates.
 	sent     map[byte]sentList
 	received map[byte][]cert.Member
 	fastPath []cert.Member
 }
 
-// A sentList names a certificate. A later epoch may certify the same list again, and the earlier signers may have retired by then.
+// A sentList identifies a list's certificate that has been sent. It includes the epoch, because a later epoch may
+// certify the same list again, and the earlier signers may have retired by then.
 type sentList struct {
 	cert.Entry
 	epoch uint64
@@ -92,7 +99,8 @@ func (a *Abridger) abridgeFastPath(m *Outcome) *Outcome {
 	return m
 }
 
-// leadsTo reports whether restoreFastPath makes one member of another and a way.
+// leadsTo reports whether restoreFastPath would rebuild the member want from the remembered member known and the first
+// steps in way.
 func leadsTo(way, known, want cert.Member) bool {
 	depth := len(way.Path)
 	return *known.Header == *want.Header && min(len(known.Path), len(want.Path)) >= depth && known.Index>>depth<<depth+way.Index == want.Index &&
@@ -113,7 +121,8 @@ func (a *Abridger) restoreFastPath(m *Outcome) *Outcome {
 	return withMembers(m, members)
 }
 
-// withMembers returns a copy, since other clients' Outcomes share the parts of this one.
+// withMembers returns a copy of an Outcome with other members. It must not change m, whose parts other clients'
+// Outcomes share.
 func withMembers(m *Outcome, members []cert.Member) *Outcome {
 	outcome, certified, quorum := *m, *m.Certified, *m.Certified.Certificate
 	outcome.Certified, certified.Certificate, quorum.Members = &certified, &quorum, members

@@ -23,8 +23,9 @@ func (m *Bases) Code(c *codec.Codec) {
 	codec.List(c, &m.Offered, 2, (*Base).Code)
 }
 
-// A Base describes the rows that were still needed after some page of the log. They are in pages of their own, which
-// GetPages fetches. All of this follows from the log, so it is the same at every honest operator.
+// A Base describes a snapshot of the ledger: the rows that were still needed after some page, its cut. Those rows are
+// in pages of their own, which GetPages fetches. A base follows from the ledger alone, so it is the same at every
+// honest operator.
 type Base struct {
 	Cut     uint64        // how many of the log's pages it stands in for
 	CutRoot record.Digest // their root

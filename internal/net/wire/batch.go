@@ -11,11 +11,13 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// A Batch goes from its signer to every other operator. It must not be modified.
+// A Batch is an operator's votes under one signature. It goes from its signer to every other operator, and must not be
+// modified.
 //
-// Its header covers one fast-path entry for each update that it endorses. Those entries would be most of the traffic between operators, who
-// have the updates already. So they are left out, and FastPath gives the roots of the subtrees that they fill. A peer that lacks
-// an update can therefore still verify the batch, and a withheld bundle holds up no vote.
+// The header's Merkle root covers one fast-path entry for each update that the batch endorses. Those entries would be
+// most of the traffic between operators, who have the updates already. So they are left out, and FastPath gives the
+// roots of the subtrees that they fill. A peer that lacks an update can still verify the batch, so a liar that
+// withholds a bundle holds up no vote.
 type Batch struct {
 	Header   *cert.Header
 	Entries  []cert.Entry // all but those that FastPath stands for. They are the last leaves of the tree
@@ -26,7 +28,8 @@ type Batch struct {
 	starts [][]int // the index of each run's first entry, as FastPath lists their roots
 }
 
-// A level is the part of one level of a batch's tree that lies in no run's subtree. The longest runs come first, so that is its right end.
+// A level holds the nodes at one height of a batch's tree that lie in no run's subtree. The runs come first, longest
+// first, so these nodes are the right end of the level.
 type level struct {
 	first int // the index of nodes[0]
 	nodes []record.Digest
@@ -64,13 +67,14 @@ func (b *Batch) Verify(v *cert.Verifier) error {
 	return v.Header(b.Header)
 }
 
-// summit returns the number of the tree's leaves, and its root.
+// summit returns the number of leaves in the batch's Merkle tree, and its root.
 func (b *Batch) summit() (count int, root record.Digest) {
 	b.build.Do(b.buildTree)
 	return b.levels[0].first + len(b.levels[0].nodes), merkle.Root(b.levels[len(b.levels)-1].nodes)
 }
 
-// buildTree puts the longest runs first. Each then begins at a multiple of its length, and so is a whole subtree.
+// buildTree computes the batch's Merkle tree. It puts the longest runs first, so that each begins at a multiple of its
+// length and is a whole subtree.
 func (b *Batch) buildTree() {
 	count := len(b.Entries)
 	b.starts = make([][]int, len(b.FastPath))
@@ -114,7 +118,7 @@ func (b *Batch) member(leaf, height int) cert.Member {
 	return m
 }
 
-// Runs extracts those of one of FastPath, in a form that does not need the batch.
+// Runs extracts the signed runs of one endorsement in FastPath. They can be used without the batch.
 func (b *Batch) Runs(index int) (runs []SignedRun) {
 	b.build.Do(b.buildTree)
 	for items := range b.FastPath[index].Items.runs() {

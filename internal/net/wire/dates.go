@@ -5,8 +5,8 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// GetDates asks which pages of the ledger hold so many versions of a name, from Slot's downwards. A page begins with
-// the date of all its records.
+// GetDates asks which pages of the ledger hold some versions of a name, from Slot's version downwards. That dates them,
+// since a page begins with the date of all its records.
 type GetDates struct {
 	ID    uint64
 	Slot  record.Slot

@@ -14,8 +14,9 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// A BundleTag is a BundleKey that has been cut short. Nothing is believed for a tag's sake, and a seat that makes two bundles with one
-// tag delays only what it could as well have dropped.
+// A BundleTag is a shortened BundleKey, by which an Endorsement names its bundle. A collision does no harm, because the
+// endorsement counts only if the bundle leads to its signed roots. A seat that makes two bundles with one tag delays
+// only writes that it could have dropped anyway.
 type BundleTag struct {
 	Seat, Count int
 	ID          [8]byte
@@ -24,14 +25,15 @@ type BundleTag struct {
 // Tag returns the key's short form.
 func (k BundleKey) Tag() BundleTag { return BundleTag{k.Seat, k.Count, [8]byte(k.ID[:])} }
 
-// An Endorsement stands in a Batch for the fast-path entries of some updates of one bundle.
+// An Endorsement is the short form, in a Batch, of the fast-path entries for some updates of one bundle.
 //
-// The entries are cut, in the bundle's order, into runs whose lengths are descending powers of two: 13 make runs of 8, 4 and 1.
-// Each run is a subtree of the batch's tree, and is the same in the batches of all who endorse the same items.
+// The entries are cut, in the bundle's order, into runs whose lengths are descending powers of two: 13 make runs of 8,
+// 4 and 1. Each run is a subtree of the batch's Merkle tree, and is the same in the batches of all who endorse the same
+// items.
 type Endorsement struct {
 	Bundle BundleTag
 	Items  Selection
-	Roots  []record.Digest // of the runs. Only these are signed, so the rest counts only if it leads to them
+	Roots  []record.Digest // of the runs. Only these are signed, so the receiver must check that the items hash to them
 }
 
 func (e *Endorsement) Code(c *codec.Codec) {
@@ -107,7 +109,8 @@ func (b *Bundle) subtree(run Selection) merkle.Tree {
 	return merkle.New(leaves)
 }
 
-// hashUsualRuns makes the subtrees for an endorsement of all the updates. It is a part of identifying a bundle, which is done beside the core.
+// hashUsualRuns computes in advance the subtrees for an endorsement of all the bundle's updates, which is the usual
+// one. It runs when the bundle is first hashed, off the loop.
 func (b *Bundle) hashUsualRuns() {
 	b.subtrees = map[Selection]merkle.Tree{}
 	for run := range All(len(b.Updates)).runs() {
@@ -128,7 +131,7 @@ func (s *Subtrees) Endorsement(items Selection) Endorsement {
 	return e
 }
 
-// Member returns the proof that a run's signer has said the fast-path entry of one of its items.
+// Member returns the Merkle proof that a run's signer has endorsed one of its items on the fast path.
 func (s *Subtrees) Member(run SignedRun, item int) cert.Member {
 	index := run.Items.Len() - run.Items.Without(All(item)).Len()
 	return cert.Member{Header: run.above.Header, Index: run.above.Index + index, Path: slices.Concat(s.of(run.Items).Path(index), run.above.Path)}

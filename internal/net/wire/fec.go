@@ -9,8 +9,8 @@ import (
 	"github.com/ark-registry/ark/seal"
 )
 
-// The messages of this file stand for others on the way from one operator to the next. Package fec makes them and takes them apart,
-// so the core never sees one.
+// The messages of this file carry other messages from one operator to another, in pieces, copied or shortened. Package
+// fec makes them and takes them apart, so the core never sees one.
 
 const (
 	// MaxParts bounds the parts into which a bundle is cut.
@@ -45,7 +45,8 @@ type Spare struct{ Message []byte }
 
 func (m *Spare) Code(c *codec.Codec) { c.Bytes(&m.Message, MaxBrief) }
 
-// A Brief is a Batch, Reports or Proposal that is encoded with the memo of its connection. To a certified mirror it is an Outcome instead.
+// A Brief is a Batch, Reports or Proposal in which hashes that the connection has lately carried are replaced by
+// references into a codec.Memo. On the way to a relay, it holds an Outcome instead.
 type Brief struct {
 	Type   uint8
 	Fields []byte
@@ -56,7 +57,8 @@ func (m *Brief) Code(c *codec.Codec) {
 	c.Bytes(&m.Fields, MaxBrief)
 }
 
-// FitsABrief reports whether a message is of one of those types, and is sure to be small enough.
+// FitsABrief reports whether a message may be sent to a peer as a Brief: it is a Batch, Reports or Proposal, and is
+// sure to be within MaxBrief.
 func FitsABrief(m Message) bool {
 	const mostForAnEntry = 400 // or for an endorsement, or for a header
 	switch m := m.(type) {
@@ -70,7 +72,8 @@ func FitsABrief(m Message) bool {
 	return false
 }
 
-// IsShortOutcome is FitsABrief for the way to a mirror. It is true of an Outcome, bare or in a Relay, that has one record and no rescue.
+// IsShortOutcome reports whether a message may be sent to a relay as a Brief. It must be an Outcome, bare or in a
+// Relay, that has one record and no rescue.
 func IsShortOutcome(m Message) bool {
 	if relay, is := m.(*Relay); is {
 		m = relay.Message
@@ -85,7 +88,8 @@ func NewBrief(m Message, memo *codec.Memo) (*Brief, error) {
 	return &Brief{typeOf(m), fields}, err
 }
 
-// Expand returns the message that the brief stands for, which must be one that fits. After an error, the memo is of no more use.
+// Expand returns the message that the brief stands for, and fails unless fits accepts it. After an error, the memo is
+// of no more use.
 func (m *Brief) Expand(memo *codec.Memo, fits func(Message) bool) (Message, error) {
 	whole := blank(m.Type)
 	if whole == nil {

@@ -5,7 +5,8 @@ import (
 	"github.com/ark-registry/ark/internal/codec"
 )
 
-// Halted is what an operator says that has halted for a rescue, on every new connection and in reply to all but a HandIn.
+// Halted says that the operator has halted for a rescue. It is sent on every new connection, and in reply to every
+// request but a HandIn.
 type Halted struct{}
 
 func (*Halted) Code(*codec.Codec) {}
@@ -13,8 +14,11 @@ func (*Halted) Code(*codec.Codec) {}
 // MaxHandIn bounds the certificates of a HandIn.
 const MaxHandIn = 64
 
-// HandIn gives an operator an owner's certificates. One that has halted puts them into its survey. One that runs saves a record with
-// its certificate, if a rescue of protocol 4 or earlier has frozen its slot and nine operators are handed it in one epoch.
+// HandIn gives an operator some of an owner's certificates, so that a rescue does not lose those writes. An operator
+// that has halted puts them into its survey.
+//
+// A running operator uses them only for a slot that a rescue of protocol 4 or earlier has frozen. The record is saved
+// if nine operators are handed it in one epoch.
 type HandIn struct{ Certificates []*cert.Certified }
 
 func (m *HandIn) Code(c *codec.Codec) { codec.Pointers(c, &m.Certificates, MaxHandIn) }

@@ -9,11 +9,12 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// Lives holds the newest life of each seat that somebody has seen the log accept.
+// Lives holds, for each seat, the newest life that one operator has seen the log accept.
 //
-// Any two groups of nine share an honest seat, but that seat may have spoken in two lives, and remember nothing of the first. So
-// words that are not ordered by the log carry their author's Lives, and nine count together only if none of them knows that another's
-// life has ended. These are the crash vectors of Michael, Ports, Sharma and Szekeres (2017).
+// Quorums are safe because any two share an honest seat. But if that seat lost its disk in between, it voted in two
+// lives, and may have contradicted itself. So each vote that the log does not order carries its author's Lives. Nine
+// such votes count together only if none of them shows that another was cast in a life that has ended. These are the
+// crash vectors of Michael, Ports, Sharma and Szekeres (2017).
 type Lives [roster.MaxSeats]cert.Life
 
 // Code is the binary layout: the seats that have rejoined, and then the life of each.
@@ -32,16 +33,19 @@ func (k *Lives) Code(c *codec.Codec) {
 	}
 }
 
-// Raise adds what another knows.
+// Raise merges other into the receiver, keeping the newer life of each seat.
 func (k *Lives) Raise(other *Lives) {
 	for seat, life := range other {
 		k[seat] = max(k[seat], life)
 	}
 }
 
-// Admit reports whether a word counts beside all the others that k admits: the life in which a seat said it has not ended
-// as far as k shows, and the seat knew of no more ends than that. Honest operators learn of lives in the log's order, so
-// it is enough to try for k the Lives of each word in turn.
+// Admit reports whether a vote counts in a quorum whose combined knowledge is k. The vote was cast by seat in life, and
+// knew is the Lives that it carries. It counts if k does not show that life to have ended, and knew shows no life that
+// is newer than k's.
+//
+// Honest operators learn of lives in the log's order. So to find a quorum it is enough to try, as k, the Lives of each
+// vote in turn.
 func (k *Lives) Admit(seat int, life cert.Life, knew *Lives) bool {
 	for other := range knew {
 		if knew[other] > k[other] {
@@ -57,7 +61,8 @@ type Firsts struct {
 	Items  Selection
 }
 
-// FirstByQuorum returns the updates that a quorum of seats have marked first, in reports that count together.
+// FirstByQuorum returns the updates that a quorum of seats have marked first, counting only reports that Lives.Admit
+// lets count together.
 func FirstByQuorum(all []Firsts, size roster.Size) (items Selection) {
 	for i, tried := range all {
 		k := &tried.Report.Lives

@@ -12,7 +12,8 @@ const MaxNames, MaxNameBytes = 4096, 255
 type GetNames struct {
 	ID  uint64
 	Key record.PublicKey
-	// Given asks for the names that the key has not signed for, in place of those that it has.
+	// Given asks for the names that others have given to the key without its signature, instead of the names that it
+	// has signed for.
 	Given bool
 	After string // the last name of the page before, or empty
 	Limit int

@@ -20,7 +20,8 @@ func (m *Checkpoint) Code(c *codec.Codec) { codec.Pointer(&m.Certified, c) }
 // Base is 0, the pages are those of the base with that cut.
 type GetPages struct{ ID, First, Count, Size, Base uint64 }
 
-// Unproven is the Size that asks for an excerpt of the server's file of pages, from the byte First on, in pieces and with no proof.
+// Unproven is a special value of GetPages.Size. It asks for raw bytes of the server's file of pages, from the byte
+// First on, in pieces and with no proof.
 const Unproven = 0
 
 func (m *GetPages) Code(c *codec.Codec) {

@@ -17,11 +17,11 @@ func (m *Full) Code(c *codec.Codec) { codec.Uint(c, &m.RetryMS, 60_000) }
 // RetryAfter is how long to stay away.
 func (m *Full) RetryAfter() time.Duration { return time.Duration(m.RetryMS) * time.Millisecond }
 
-// Relay carries a client's request from a certified mirror to its own operator, or a reply on its way back. The operator says
-// Taken for each request, once it has acted on it or refused it.
+// Relay wraps a client's request on its way from a relay to that relay's operator, or a reply on its way back. The
+// operator sends Taken for each request, once it has acted on it or refused it.
 type Relay struct {
 	Client uint64  // the mirror's number for the connection
-	Source [8]byte // whom a request counts as: the same for all that come from one address
+	Source [8]byte // the source that a request is charged to, which is the same for all that come from one address
 	Number uint64  // of a request
 	// Message is a Submit, a GetEvidence or a GetWarrants, or else a reply to one.
 	Message Message
@@ -46,8 +46,9 @@ func (m *Relay) Code(c *codec.Codec) {
 	}
 }
 
-// Enclosed is what a Relay carries between an operator and its own porter, for any request but a write and for the replies. It never
-// leaves their machine. With neither field, it says that the client's connection has ended, or must end.
+// Enclosed carries, inside a Relay, a client's other messages between an operator and its porter: any request but a
+// write, and the replies. It never leaves their machine. With neither field set, it says that the client's connection
+// has ended, or must end.
 type Enclosed struct {
 	Caller *Caller // comes first from a client that has shown a key; the operator sends back an empty one if the client may stay
 	Body   []byte  // a message, encoded
@@ -58,7 +59,7 @@ const MaxEnclosed = MaxMessage - 1024
 
 func (m *Enclosed) Code(c *codec.Codec) { codec.Optional(&m.Caller, c); c.Bytes(&m.Body, MaxEnclosed) }
 
-// IsEnd reports whether it has neither field.
+// IsEnd reports whether the message ends the client's connection, which it says by having neither field.
 func (m *Enclosed) IsEnd() bool { return m.Caller == nil && len(m.Body) == 0 }
 
 // A Caller is what a client has proved in its handshake.
@@ -69,7 +70,8 @@ type Caller struct {
 
 func (m *Caller) Code(c *codec.Codec) { m.Key.Code(c); codec.Optional(&m.Warrant, c) }
 
-// Taken replies to the Relay of that Number. From then on the operator answers for the request as for any client's.
+// Taken replies to the Relay with that Number. From then on the operator treats the request as if the client had sent
+// it directly.
 type Taken struct{ Number uint64 }
 
 func (m *Taken) Code(c *codec.Codec) { c.Uint64(&m.Number) }

@@ -23,15 +23,17 @@ const WriteLife = 15 * time.Second
 type Submit struct {
 	Envelopes [][]byte // sealed claims
 	Updates   [][]byte // all other records
-	// Hedge says that another seat was sent these writes first. Unless this seat bundles one itself, it answers with a
-	// Refusal for the reason Elsewhere, which is a fiftieth of the size of an Outcome.
+	// Hedge says that another seat was sent these writes first, and will probably answer. So unless this seat bundles a
+	// write itself, it replies with a Refusal for the reason Elsewhere, which is a fiftieth of the size of an Outcome.
 	Hedge bool
-	// Holders are the other seats that have these writes. A seat leaves a write to those for a moment, and in a backlog it begins
-	// with the writes that have fewest, so that seats do not all bundle the same.
+	// Holders are the other seats that have been sent these writes. It keeps seats from all bundling the same ones. A
+	// seat leaves such a write to the others for a moment, and in a backlog it begins with the writes that have the
+	// fewest holders.
 	Holders roster.Set
 	// Patient says that the writes are to wait in the seat's queue for some seconds, if need be. Otherwise a busy seat refuses them at once.
 	Patient bool
-	// Overdue says that the writes were first sent long ago. They go before their source's others, so a refusal does not cost them their place.
+	// Overdue says that the writes were first sent long ago. The seat queues them ahead of their source's other writes,
+	// so that an earlier refusal does not cost them their place.
 	Overdue bool
 }
 
@@ -68,8 +70,9 @@ func (m *Decided) Code(c *codec.Codec) { m.Slot.Code(c) }
 type Outcome struct {
 	Slot      record.Slot
 	Certified *cert.Certified
-	// Bundled is the seat's word that it sent the client's write to its peers itself. A seat that drops its clients' writes can
-	// still pass on their outcomes, so being quick to answer does not show that a seat is worth using.
+	// Bundled is the seat's claim that it sent the client's write to its peers itself. The client needs it to judge
+	// seats. A seat that drops its clients' writes can still pass on their outcomes, so a quick answer alone does not
+	// show that a seat is worth using.
 	Bundled bool
 	// Loss, unless it is nil, shows that the record was the name's newest after the client had sealed its claim.
 	Loss *cert.Loss
@@ -116,7 +119,7 @@ const (
 	Closed      // the roster's opening time has not come
 	NoAllowance // the seat can pay for no more claims for now, or for no more of this client's
 	Spoilt      // the seat, or five operators, have found their shares of the envelope bad
-	Elsewhere   // another seat has carried a hedge; to submit it again, as no hedge, brings its Outcome at once
+	Elsewhere   // the write was a hedge, and another seat has carried it; submit it without Hedge to get its Outcome at once
 )
 
 var reasons = [...]error{
@@ -186,11 +189,11 @@ type Refusal struct {
 	Record  record.Digest // or the digest of the envelope or update submitted
 	Reason  Reason
 	RetryMS int // when to try again, if the reason is temporary
-	// IntervalUS is set if a claim is over its source's own budget, to the microseconds in which that earns one claim. A gateway, which is
-	// one source for many callers, learns from it how much it has to share out.
+	// IntervalUS is set if a claim is over its source's own budget. It is the microseconds in which that budget earns
+	// one claim. A gateway, which is one source for many callers, learns from it how much it has to share out.
 	IntervalUS uint64
-	// BarMS is set if the claim's source has more than its share of the seat's queue. Whatever holds that source's connections refuses
-	// its claims for so long, so that the seat need not.
+	// BarMS is set if the claim's source has more than its share of the seat's queue. The relay or porter that holds
+	// the source's connections then refuses its claims for that long, which spares the seat the work.
 	BarMS int
 }
 

@@ -8,8 +8,9 @@ import (
 	"github.com/ark-registry/ark/internal/simd/curve"
 )
 
-// Curves returns the arithmetic for an operator whose vector_curves is as given. If the processor lacks the instructions, it warns and
-// returns the libraries', so that a virtual machine which has been moved still starts. A self-test that fails is an error.
+// Curves returns the elliptic-curve code for an operator, given its setting vector_curves. If the processor lacks the
+// vector instructions, it warns and returns the standard libraries' code, so that a virtual machine which has been
+// moved still starts. It returns an error if a self-test fails.
 func Curves(vector bool, warn func(string)) (world.Curves, error) {
 	if !vector {
 		return world.Curves{}, nil

@@ -33,7 +33,7 @@ func MeasureDisk(dir string) (Disk, error) {
 		dir = filepath.Dir(dir)
 	}
 	d.Free, d.device = fileSystem(dir)
-	// A running operator stops if its disk fills up.
+	// Skip the test on a nearly full disk, since a running operator would stop if the test filled it.
 	if d.Free > 0 && d.Free < 4*largeBlock*largeBlocks {
 		return d, nil
 	}
@@ -42,7 +42,8 @@ func MeasureDisk(dir string) (Disk, error) {
 		return d, err
 	}
 	defer f.Close()
-	// A file with no name is gone however this process ends, and never makes an empty data directory seem to be in use.
+	// Remove the file while it is open. It is then gone however this process ends, and cannot make an empty data
+	// directory seem to be in use.
 	if err := os.Remove(f.Name()); err != nil {
 		return d, err
 	}

@@ -105,7 +105,7 @@ func (p *Prober) Measure(ctx context.Context) []*Link {
 	return links
 }
 
-// atOnce takes a step on every link that has had no problem.
+// atOnce runs step in parallel on every link that has had no problem so far.
 func atOnce(links []*Link, step func(*Link) error) {
 	var steps sync.WaitGroup
 	for _, l := range links {

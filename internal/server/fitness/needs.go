@@ -11,10 +11,11 @@ import (
 	"github.com/ark-registry/ark/seal"
 )
 
-// Needs is what one shard asks of one operator while both shared rates are used up, of whichever writes are worst for each part. The rates
-// are for one second.
+// Needs is what one shard demands of one operator's machine when the shared rates for claims and for updates are both
+// used up. Each figure assumes the kind of write that is worst for it. The rates are per second.
 type Needs struct {
-	// Claims and Updates are how many of the smallest the shared rates carry. A larger write takes the place of several.
+	// Claims and Updates are how many writes of the smallest size the shared rates carry. A larger write takes the
+	// place of several.
 	Claims, Updates float64
 
 	Fsync     time.Duration
@@ -22,9 +23,9 @@ type Needs struct {
 	FreeDisk  uint64
 	Memory    uint64
 
-	// PeerBytes is what the link to each peer must carry, each way. It leaves out parity, which a full link does without.
+	// PeerBytes is what the link to each peer must carry, each way. It leaves out FEC, which a full link does without.
 	PeerBytes float64
-	// RoundTrip is the most that a quorum of the operators may be away.
+	// RoundTrip is the longest round trip within which the operator must reach a quorum.
 	RoundTrip time.Duration
 }
 
@@ -42,20 +43,25 @@ func NeedsOf(r *roster.Roster, stored Ledger) Needs {
 	const (
 		// logBytes is what the leader sends each peer in a second for each seat, in blocks of receipts and in votes.
 		logBytes = 100_000
-		// openingBytes is what each peer is sent to open a claim. The most is a share and its path for a misdealt one, which takes the place of three.
+		// openingBytes is the most that each peer is sent to open one claim of the smallest cost. The worst case is a
+		// misdealt envelope, which needs a share and its path, and costs as much as three claims.
 		openingBytes = (seal.ShareSize + 150) / 3.0
-		// endorsementBytes is the same for an update, when liars and rivals have frayed the endorsements of its bundle.
+		// endorsementBytes is what each peer is sent to endorse one update, when liars and rivals have split its
+		// bundle's endorsements into many short runs.
 		endorsementBytes = 9
-		// A record can be nearly as long as its cost. The write-ahead log has a claim in its bundle and as a winner, and an update in two marks
-		// besides. The ledger has each once more.
+		// claimCopies and updateCopies are how many times a write's cost is written to disk, as a record can be nearly
+		// as long as its cost. The write-ahead log holds a claim in its bundle and as a winner, and an update in two
+		// marks besides. The ledger holds each once more.
 		claimCopies, updateCopies = 3, 5
-		// indexBytes is what a saved write adds to that, in its row and by the rewriting of the tree's images. An envelope's shares take up more of its cost.
+		// indexBytes is what each saved write adds to those copies, in its row of the ledger and by the rewriting of
+		// the tree's images.
 		indexBytes = 720
 		// rushLength is for how long the disk must have room for writes at the full shared rates.
 		rushLength = 10 * time.Minute
-		// A process holds 20 bytes for each name. In a rush the system must also cache the images, with 80.
+		// nameMemory is the bytes of memory for each name. The process holds 20, and in a rush the system must also
+		// cache the tree's images, with 80.
 		nameMemory = 100
-		// It also holds rushMemory for each write a second, and leastMemory in any case.
+		// rushMemory is the bytes of memory for each write a second. leastMemory is what an operator needs at any rate.
 		rushMemory, leastMemory = 45 << 20 / 1000, 2 << 30
 	)
 	seats, core := float64(r.Size()), limits.Default()
@@ -67,7 +73,7 @@ func NeedsOf(r *roster.Roster, stored Ledger) Needs {
 
 		Fsync:     core.BatchEvery,
 		DiskBytes: claimCopies*claimBytes + updateCopies*updateBytes + indexBytes*updates,
-		// A damaged ledger is copied aside before it is fetched again.
+		// The ledger's size must be free too, since a damaged ledger is copied aside before it is fetched again.
 		FreeDisk: stored.Bytes + uint64((claimBytes+updateBytes)*rushLength.Seconds()),
 		Memory:   max(uint64(rushMemory*(claims+updates)), leastMemory) + nameMemory*stored.Names,
 

@@ -13,10 +13,10 @@ import (
 	"github.com/ark-registry/ark/seal"
 )
 
-// sampleWrites is how many of the smallest are worked on at a time, which is how many the executor verifies together.
+// sampleWrites is how many of the smallest writes one job handles, which is as many as the executor verifies together.
 const sampleWrites = 128
 
-// A sample is a registry that exists only here, with writes for the operator in seat 0 to work on.
+// A sample is a made-up registry, with writes for the operator in seat 0 to work on.
 type sample struct {
 	registry record.Digest
 	roster   *roster.Roster
@@ -40,7 +40,7 @@ type dealt struct {
 // A result is what one job has got through.
 type result struct {
 	cost                      int              // of the writes
-	doubted, verified, forged int              // how many were so
+	doubted, verified, forged int              // counts of the writes that were each of these
 	claims                    []*record.Record // that were opened
 }
 
@@ -80,7 +80,8 @@ func newSample(size roster.Size, curves world.Curves) (s *sample, err error) {
 	return s, nil
 }
 
-// sign makes a forgery by signing for another registry, which only the whole work of verifying can show.
+// sign signs a record. If forged is set, it signs for another registry, which makes a forgery that only a full
+// verification can detect.
 func (s *sample) sign(content record.Content, prev *record.Record, forged bool, keys ...record.PrivateKey) *record.Record {
 	registry := s.registry
 	if forged {
@@ -130,15 +131,15 @@ func (s *sample) deal(claims []*record.Record, enclose func(*record.Record) seal
 	return all
 }
 
-// newOpener returns one for seat 0 that has seen no claimant's point.
+// newOpener returns an Opener for seat 0 that has cached no claimant's point.
 func (s *sample) newOpener() *seal.Opener {
 	opener := seal.NewOpener(s.registry, s.roster, 0, 0, s.keys[0])
 	opener.ExchangeBy(s.curves.Exchange)
 	return opener
 }
 
-// open does what the lanes and the executor do with some envelopes. With doubt, their first shares do not fit together, so that the operator
-// gives every peer the path of its own, and checks theirs.
+// open does the work of the lanes and the executor on some envelopes. If doubt is set, it acts as if their shares did
+// not fit together: the operator proves its own share to every peer, and checks theirs.
 func (s *sample) open(opener *seal.Opener, envelopes []dealt, doubt bool) (r result) {
 	slips, openings, columns := make([]seal.Envelope, len(envelopes)), make([]seal.Opening, len(envelopes)), make([][]byte, len(s.openers))
 	for i, d := range envelopes {
@@ -189,7 +190,8 @@ func (r result) judged(errs []error) result {
 	return r
 }
 
-// take verifies the claims one by one, as the executor does those of a lane whose forgeries keep coming.
+// take opens some envelopes and verifies their claims one by one, as the executor does for a lane that keeps bringing
+// forgeries.
 func (s *sample) take(envelopes []dealt) result {
 	r := s.open(s.newOpener(), envelopes, false)
 	return r.judged(s.curves.Checker(true).Claims(s.registry, r.claims))
@@ -207,7 +209,7 @@ func (s *sample) verifyGoodBy(check record.Checker) result {
 	return result{cost: len(s.good) * seal.SignatureCost}.judged(check.Claims(s.registry, s.good))
 }
 
-// verifyRivals takes them as from a lane whose forgeries keep coming.
+// verifyRivals verifies the sample's rival updates one by one, as for a lane that keeps bringing forgeries.
 func (s *sample) verifyRivals() result {
 	return result{cost: (&wire.Bundle{Updates: s.rivals}).Cost()}.judged(s.curves.Checker(true).Updates(s.registry, s.rivals, s.parents))
 }

@@ -14,12 +14,13 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// A trial measures one direction of the link between two operators, on a connection of its own. One end pours padding, and the
-// other says how much has arrived. The question is whether the link carries what the rules need, and not how much more it could,
-// so the padding comes only a little faster than that.
+// A trial measures one direction of the link between two operators, on a connection of its own. One end sends padding,
+// and the other says how much has arrived. A trial only asks whether the link carries what the rules need, so the
+// padding comes just a little faster than that.
 const (
 	margin = 1.25
-	// TCP is given warmUp to reach that rate, which takes eight round trips to the farthest peer. The next span is measured.
+	// warmUp is the time that TCP is given to reach that rate, which takes eight round trips to the farthest peer. The
+	// rate is then measured for span.
 	warmUp, span = 3 * time.Second, 3 * time.Second
 	// trialLife is when the host hangs up, whatever the other end does.
 	trialLife = warmUp + span + time.Second
@@ -30,9 +31,9 @@ const (
 
 	// A seat may have trialBurst trials, which is two or three checks, and then one each trialEvery.
 	trialBurst, trialEvery = 8, 2 * time.Minute
-	// busyShare is the part of the rules' writes above which a registry is too busy for a trial.
+	// busyShare is the fraction of the rules' rate of writes above which a registry is too busy for a trial.
 	busyShare = 0.1
-	// watchEvery is how often the host looks whether it has become so.
+	// watchEvery is how often the host checks whether the registry has become too busy.
 	watchEvery = 250 * time.Millisecond
 )
 
@@ -74,7 +75,7 @@ func drain(conn transport.Conn, arrived *atomic.Int64) error {
 		if err != nil {
 			return err
 		}
-		if m.Size != portion { // Small ones would draw replies as large as themselves.
+		if m.Size != portion { // With small messages, the confirmations would cost as much as the padding.
 			return errConduct
 		}
 		arrived.Add(portion)
@@ -99,8 +100,9 @@ func next[Wanted wire.Message](conn transport.Conn) (none Wanted, _ error) {
 // Activity is an operator's count of what it has seen since it started.
 type Activity struct{ Writes, Complaints uint64 }
 
-// A Host is a running operator's side of its peers' trials. A lying peer must not be able to spend the operator's link with them.
-// So the Host sets the rate and the length, takes one trial at a time, rations each seat, and gives way to the registry's own work.
+// A Host answers its peers' trials of their links to a running operator. A lying peer could use trials to fill that
+// operator's link. So the Host sets the rate and the length, takes one trial at a time, rations each seat, and gives
+// way to the registry's own work.
 type Host struct {
 	Roster   func() *roster.Roster
 	Activity func() Activity
@@ -119,7 +121,7 @@ func (h *Host) Serve(conn transport.Conn, seat int, m *wire.Trial) error {
 		conn.Send(&wire.Refusal{Reason: wire.BadRoster})
 		return nil
 	}
-	// Whoever asks just after its own last trial may find that one still ending.
+	// A peer that asks just after its own last trial may find that one still ending, so wait a moment before refusing.
 	if !h.turn.TryLock() {
 		time.Sleep(2 * watchEvery)
 		if !h.turn.TryLock() {

@@ -45,7 +45,7 @@ type Finding struct {
 	Advice  string  `json:"advice,omitempty"` // what would go wrong, and what to do, unless there is enough
 }
 
-// judge returns a finding, which keeps its advice only if it is short.
+// judge returns a finding for one part. It includes the advice only if the part falls short.
 func judge(part string, measured, enough bool, has, needs, advice string) Finding {
 	switch {
 	case !measured:
@@ -126,7 +126,7 @@ func (m *Measurements) judgeDisks(r *roster.Roster) (findings []Finding) {
 	return findings
 }
 
-// judgeDistance looks at the farthest of the peers that would make the nearest quorum.
+// judgeDistance judges the round trip to the farthest peer of the nearest quorum.
 func (m *Measurements) judgeDistance(r *roster.Roster, needs Needs) Finding {
 	var roundTrips []time.Duration
 	for _, l := range m.Links {
@@ -143,8 +143,9 @@ func (m *Measurements) judgeDistance(r *roster.Roster, needs Needs) Finding {
 		"Writes through this seat are slow, and so are all writes whenever a quorum needs it. Ask your provider for better routes, or move nearer to your peers.")
 }
 
-// judgeLinks tells a shortfall of this machine's own link from that of a few paths. The own link is at fault if more peers are
-// slow than may lie, or if a link that was slow among the others is fast enough alone.
+// judgeLinks judges the bandwidth in one direction, and tells whether this machine's own link is at fault or just the
+// paths to a few peers. It blames the own link if more peers are slow than may lie, or if a path that was slow beside
+// the others is fast enough alone.
 func (m *Measurements) judgeLinks(r *roster.Roster, needs Needs, d direction) Finding {
 	var have, want float64
 	var tried, slow roster.Set

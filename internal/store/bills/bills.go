@@ -98,7 +98,7 @@ func (s *Sheet) line(seat int, tag wire.Tag) *Line {
 	return &(*lines)[at]
 }
 
-// Code is the layout in the executor's state.
+// Code reads or writes a Sheet, as it is laid out in the executor's state.
 func (s *Sheet) Code(c *codec.Codec) {
 	c.Uint64(&s.Begins)
 	for seat := range s.Seats {

@@ -70,7 +70,8 @@ func (t *Tree) Refit(c *Change) error {
 	return nil
 }
 
-// sum returns what the subtree at a place in the top will be, given the changes to the parts under it.
+// sum returns the hash and the count of names that a subtree will have once the change is applied. at is its index in
+// Tree.top, and changes are those to the parts under it.
 func (c *Change) sum(t *Tree, at, depth int, changes []partChange) (s summary) {
 	switch {
 	case len(changes) == 0:
@@ -88,7 +89,7 @@ func (c *Change) sum(t *Tree, at, depth int, changes []partChange) (s summary) {
 	return s
 }
 
-// plan works out the steps of the change.
+// plan works out the new forks, buckets and hashes of one part, and keeps them as steps for Apply.
 func (c *partChange) plan(p *part) {
 	pl := planners.Get().(*planner)
 	defer planners.Put(pl)
@@ -100,8 +101,8 @@ func (c *partChange) plan(p *part) {
 	}
 }
 
-// Apply makes a change. It neither reads nor hashes, so it is quick and cannot fail. The tree must have the contents that it had when
-// the change was prepared for it.
+// Apply puts a prepared change into the tree. It neither reads nor hashes, so it is quick and cannot fail. The tree
+// must not have changed since the change was prepared.
 func (t *Tree) Apply(c *Change) {
 	if c.tree != t {
 		panic("the change was not prepared for this tree")
@@ -124,7 +125,8 @@ func (t *Tree) Apply(c *Change) {
 	t.versions += uint64(c.versions)
 }
 
-// apply returns the subtree at r with entries in it, and its hash.
+// apply inserts entries into the subtree at r, taking its new hashes from the prepared steps. It returns the subtree
+// and its hash.
 func (p *part) apply(r ref, depth int, entries []Entry, s *steps) (ref, record.Digest) {
 	if r <= 0 {
 		var last ref
@@ -143,7 +145,7 @@ func (p *part) apply(r ref, depth int, entries []Entry, s *steps) (ref, record.D
 	return r, step.hash
 }
 
-// shape returns the subtree that a bucket grows into by some steps, and its hash.
+// shape splits a bucket as the prepared steps say. It returns the resulting subtree and its hash.
 func (p *part) shape(r ref, depth int, s *steps) (ref, record.Digest) {
 	step := s.next()
 	if step.fork {

@@ -12,7 +12,8 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// A Draft is a part's next image. Write it, have the tree Adopt it, and Close it.
+// A Draft is a new image of one part, which merges the old image with the entries that wait in memory. The caller must
+// Write it, have the tree Adopt it, and then Close it.
 type Draft struct {
 	config Config
 	part   int
@@ -25,7 +26,8 @@ type Draft struct {
 	err   error
 }
 
-// Draft copies the later entries of the part whose turn it is. It reads the tree, which must have just the entries before now.
+// Draft begins a new image for the part that needs one most, by copying the entries that wait in memory. The tree must
+// hold exactly the entries before the mark now.
 func (t *Tree) Draft(now Mark) *Draft { return t.draft(t.byTurn()[0], now) }
 
 func (t *Tree) draft(number int, now Mark) *Draft {
@@ -35,7 +37,7 @@ func (t *Tree) draft(number int, now Mark) *Draft {
 	return d
 }
 
-// later appends the later entries of a subtree to buf, in order.
+// later appends to buf, in order, the entries of a subtree that are in memory and not yet in the image.
 func (p *part) later(buf []Entry, r ref) []Entry {
 	if r > 0 {
 		return p.later(p.later(buf, p.fork(r)[0]), p.fork(r)[1])
@@ -77,7 +79,8 @@ func (d *Draft) Write() {
 	}
 }
 
-// encode writes the file, and indexes the bytes as they were meant to be. So a disk that stores others is found out by the first read.
+// encode writes the image's file. It computes the index's checksums from the bytes in memory, so if the disk stores
+// other bytes, the first read of them fails.
 func (d *Draft) encode(file io.Writer, x *index) error {
 	sum, with := crc32.New(castagnoli), readers.Get().(*reader)
 	defer readers.Put(with)
@@ -141,8 +144,9 @@ func (d *Draft) encode(file io.Writer, x *index) error {
 	return err
 }
 
-// Adopt puts a draft that has been written in place of the entries that it holds. It prepares that while others may be reading the tree, and
-// calls exclusively for the moment of the change. If the draft could not be written, the entries stay in memory, and it is tried again later.
+// Adopt makes a written draft the part's image, and drops from memory the entries that it holds. Others may read the
+// tree meanwhile, except during one short step, which Adopt runs inside exclusively. If the draft could not be written,
+// the entries stay in memory for a later try.
 func (t *Tree) Adopt(d *Draft, exclusively func(func())) error {
 	if !t.Fits(d) {
 		return nil
@@ -168,10 +172,11 @@ func (t *Tree) Adopt(d *Draft, exclusively func(func())) error {
 	return nil
 }
 
-// Close closes the image that the tree does not use. The system then frees its room, which takes a while.
+// Close closes whichever of the two images the tree does not use. That is slow, as the system then frees the file's
+// space.
 func (d *Draft) Close() { d.spare.close() }
 
-// from returns a part with the same hashes, and only those later entries that are at or after a place.
+// from returns a copy of the part that has the same hashes, and keeps in memory only the entries at or after a place.
 func (p *part) from(place uint64) part {
 	next := part{root: max(p.root, 0), hash: p.hash, names: p.names, hashes: p.hashes, milestones: maps.Clone(p.milestones)}
 	next.outline, next.sinceOutline, next.unproven = p.outline, p.sinceOutline, p.unproven

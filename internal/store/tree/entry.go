@@ -12,7 +12,8 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// An Entry is a name's leaf, and where its record is stored. Places grow along the log, and are never 0.
+// An Entry is a name's leaf, with the place in the ledger's pages where its record is stored. Later records have higher
+// places, and no place is 0.
 type Entry struct {
 	cert.Leaf
 	Place uint64
@@ -45,7 +46,7 @@ func bit(name *record.NameHash, depth int) int {
 	return int(name[uint(depth)/8] >> (7 - uint(depth)%8) & 1)
 }
 
-// A branch is the names that share their first bits, and so a subtree.
+// A branch identifies a subtree: all the names that begin with the same bits.
 type branch struct {
 	first record.NameHash // its other bits are zero
 	depth int
@@ -74,7 +75,8 @@ func (b *branch) holds(name *record.NameHash) bool {
 	return true
 }
 
-// hashEntries is the definition of the tree, for entries sorted by name.
+// hashEntries returns the hash of the subtree that holds exactly these entries, which must be sorted by name. It is the
+// plain definition, with which the faster code must agree.
 func hashEntries(entries []Entry, depth int) record.Digest {
 	switch len(entries) {
 	case 0:
@@ -92,7 +94,7 @@ func halves(entries []Entry, depth int) [2][]Entry {
 	n := len(entries)
 	if n > largeBucket {
 		n = sort.Search(n, func(i int) bool { return bit(&entries[i].Slot.Name, depth) == 1 })
-	} else { // The processor would guess wrong at every other step of a search.
+	} else { // A short list is scanned, since a binary search mispredicts half of its branches.
 		for i := range entries {
 			n -= bit(&entries[i].Slot.Name, depth)
 		}

@@ -25,21 +25,22 @@ const imagePrefix = "ledger-names-"
 var (
 	imageLine  = disk.Format{Kind: "ledger-names", Version: 1}.Line()
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
-	// blockSeed is secret, so that whoever changes a file under a running process cannot make the change pass.
+	// blockSeed keys the checksums of an image's blocks. It is secret, so nobody who alters the file under a running
+	// process can make the checksums match.
 	blockSeed = maphash.MakeSeed()
 )
 
 func imageName(part int) string { return fmt.Sprintf("%s%02x", imagePrefix, part) }
 
-// A Mark is a point in the log: so many pages, their root, and the first place after them.
+// A Mark is a point in the ledger: a number of pages, the root over those pages, and the first place after them.
 type Mark struct {
 	Pages uint64
 	Root  record.Digest
 	Place uint64
 }
 
-// An image is a part's entries as of a mark, in a file that never changes. That holds the format's line, the entries by name, the
-// milestones by slot, a trailer, and the CRC-32C of all those.
+// An image is a file with one part's entries as of a mark. It never changes once it is written. It holds the format's
+// line, the entries sorted by name, the milestones sorted by slot, a trailer, and the CRC-32C of all those.
 type image struct {
 	part int
 	file disk.Reader
@@ -56,7 +57,8 @@ type trailer struct {
 
 var trailerSize = int64(binary.Size(trailer{})) + crc32.Size
 
-// An index finds and checks the entries of an image. It is computed from them, and is never stored.
+// An index says which block of an image holds a name, and has each block's checksum. It is computed from the entries,
+// and is never stored.
 type index struct {
 	blocks []block
 	starts []uint32 // for each of so many equal ranges of keys, the first block whose key is not before it
@@ -66,22 +68,22 @@ type index struct {
 	shelves []shelf // of the milestones
 }
 
-// A block is the least that is read. Its key is that of its first name.
+// A block is the unit in which an image is read. The index keeps the key of its first name, and its checksum.
 type block struct{ key, sum uint32 }
 
 const (
 	blockEntries = 8
 	blockSize    = blockEntries * entrySize
-	// chunkBlocks is how many blocks are taken at once by whoever goes through a whole image.
+	// chunkBlocks is how many blocks are read or written at once in a pass over a whole image.
 	chunkBlocks = 512
 )
 
-// keyOf returns the bits of a name that follow those of its part.
+// keyOf returns the 32 bits by which the index sorts a name: those after its first byte, which chooses the part.
 func keyOf(name *record.NameHash) uint32 { return binary.BigEndian.Uint32(name[1:]) }
 
 func sumOf(block []byte) uint32 { return uint32(maphash.Bytes(blockSeed, block)) }
 
-// add takes the next entries, which must be whole blocks unless they are the last.
+// add extends the index with the image's next entries. They must fill whole blocks, unless they are the last.
 func (x *index) add(entries []byte) {
 	for raw := range slices.Chunk(entries, blockSize) {
 		x.parity.add(len(x.blocks), raw)
@@ -141,7 +143,8 @@ func (im *image) fail(cause error) error {
 	return fmt.Errorf("%w: %s: %v", ErrDamaged, imageName(im.part), cause)
 }
 
-// check reads an image whole and makes its index, unless that has been done. It does not show that the entries are the true ones.
+// check reads a whole image, verifies its checksum and builds its index, unless that has been done. Only a comparison
+// with a certified root shows that the entries are the true ones.
 func (im *image) check() error {
 	if im == nil || im.starts != nil {
 		return nil
@@ -209,7 +212,8 @@ func (im *image) mark() Mark {
 	return im.Mark
 }
 
-// read returns the entries of some blocks. It checks a copy of them, since the mapping could change between a check and the use.
+// read returns the entries of some blocks. The mapped file could change between a check and the use, so read copies
+// them first and checks the copy.
 func (im *image) read(with *reader, first, end int) ([]byte, error) {
 	size := im.sizeOf(first, end)
 	with.raw = slices.Grow(with.raw[:0], size)[:size]
@@ -240,7 +244,7 @@ func (im *image) readBlocks(buf []byte, first int) error {
 	return nil
 }
 
-// under puts the entries of a branch into with.stored.
+// under reads the image's entries for a branch into with.stored.
 func (im *image) under(with *reader, b *branch) error {
 	first, end := im.span(b)
 	entries, err := im.read(with, first, end)
@@ -255,7 +259,7 @@ func (im *image) under(with *reader, b *branch) error {
 
 // hasMany reports whether a branch has more entries than should be read at once.
 func (im *image) hasMany(b *branch) bool {
-	if im == nil || b.depth >= partBits+32 { // Keys cannot tell such a branch from its neighbours.
+	if im == nil || b.depth >= partBits+32 { // The index's keys have 32 bits, too few to tell so deep a branch from its neighbours.
 		return false
 	}
 	first, end := im.span(b)

@@ -10,11 +10,12 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// mostQueued is how many entries a part takes in at once. Save comes sooner, unless the tree is very large or has no disk.
+// mostQueued is how many entries Queue collects for a part before it loads them. Usually Save comes first, so only a
+// very large tree, or one with no disk, reaches it.
 const mostQueued = 1 << 13
 
-// Load adds entries, or replaces those of the same names. They must come in the order of their places. It skips those that an image covers.
-// It hashes nothing, so Root, Path and Prepare must not be used again before Rehash.
+// Load adds entries, or replaces those of the same names. They must come in the order of their places, and those that
+// an image already covers are skipped. Load hashes nothing, so call Rehash before the next Root, Path or Prepare.
 func (t *Tree) Load(entries ...Entry) {
 	t.deal(entries, func(n int, entry func(i int) *Entry) {
 		for i := range t.Warming(n, func(i int) record.NameHash { return entry(i).Slot.Name }) {
@@ -38,13 +39,15 @@ func (t *Tree) Queue(entries []Entry) {
 	})
 }
 
-// Covers reports whether an image makes an entry needless. It looks only at the entry's name and place.
+// Covers reports whether the image of an entry's part was written after that entry, which therefore need not be loaded.
+// It looks only at the entry's name and place.
 func (t *Tree) Covers(e *Entry) bool {
 	im := t.partOf(&e.Slot.Name).image
 	return im != nil && e.Place < im.Mark.Place
 }
 
-// deal counts entries, and gives them to take in groups, side by side. No two groups have entries of the same part.
+// deal counts entries and divides them into groups, for which it calls take in parallel. No two groups touch the same
+// part, so take needs no lock.
 func (t *Tree) deal(entries []Entry, take func(n int, entry func(i int) *Entry)) {
 	for i := 0; i < parts && len(entries) > 0 && entries[0].Place < t.covered; i++ {
 		p := &t.parts[i]
@@ -85,7 +88,8 @@ func (p *part) drain() {
 	p.queue = arena[packed]{}
 }
 
-// load stores e, and clears the hashes above it. It reads no image, so it splits a bucket only if the later entries alone are too many.
+// load stores e, and clears the hashes above it for Rehash to compute. It reads no image, so it splits a bucket only if
+// the entries in memory alone are too many.
 func (p *part) load(e *Entry) {
 	if e.Place >= p.outline.Mark.Place {
 		p.sinceOutline.add(e)
@@ -153,12 +157,13 @@ type rehasher struct {
 	with    *reader
 	most    int
 	steps   steps
-	outline []byte // what recall has yet to read
+	outline []byte // the part of the outline that recall has yet to read
 	counted uint64 // the names that it has hashed
 	err     error
 }
 
-// refresh returns the subtree at r with all its hashes, given the hash that it has.
+// refresh computes the hashes that Load has cleared in the subtree at r, and returns the subtree and its hash. hash is
+// the one now stored for it.
 func (h *rehasher) refresh(r ref, hash record.Digest, b branch) (ref, record.Digest) {
 	if h.err != nil || h.image == nil && !hash.IsZero() {
 		return r, hash

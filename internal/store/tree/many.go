@@ -8,7 +8,7 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// abreast is how many names are sought together.
+// abreast is how many names prefetch searches for together.
 const abreast = 32
 
 // GetAll is Get for many names. It fills in an entry for each.
@@ -25,8 +25,9 @@ func (t *Tree) GetAll(entries []Entry, names []record.NameHash) (err error) {
 	return nil
 }
 
-// prefetch brings into the cache what Get will read for some names. Each step of one search misses the cache, and must wait for the step
-// before. Steps of different searches need not, so each loop here takes one step of all, and their misses overlap.
+// prefetch brings into the processor's cache what Get will read for some names. One search misses the cache at every
+// step, and each step waits for the one before. So each loop here takes one step of all the searches, whose misses then
+// overlap.
 func (t *Tree) prefetch(names []record.NameHash) {
 	var inMemory, inImage [abreast]bool
 	for i := range names {

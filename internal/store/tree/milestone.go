@@ -9,11 +9,13 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// IsMilestone reports whether the tree keeps a version of a name even after the next has come.
+// IsMilestone reports whether the tree keeps its entry for this version of a name after newer versions have come. A
+// search for an old version starts from such a milestone.
 func IsMilestone(version uint64) bool { return version%milestoneEvery == 0 }
 
-// shelfEntries is how many of an image's milestones are read together. They grow with the history and not with the names, so they stay in
-// the file, and memory has only the first slot and the checksum of each such shelf.
+// shelfEntries is the size of a shelf, which is a run of an image's milestones that is read together. Milestones grow
+// with the history, so they would fill memory in time. They stay in the file, and memory has only each shelf's first
+// slot and checksum.
 const shelfEntries = 64
 
 type shelf struct {
@@ -23,7 +25,7 @@ type shelf struct {
 
 func newShelf(raw []byte) shelf { return shelf{(*packed)(raw).entry().Slot, sumOf(raw)} }
 
-// milestones appends those on some of the image's shelves to buf.
+// milestones appends to buf the milestones on the image's shelves from first up to end.
 func (im *image) milestones(buf []Entry, first, end int) ([]Entry, error) {
 	raw := make([]byte, shelfEntries*entrySize)
 	for i := first; i < end; i++ {

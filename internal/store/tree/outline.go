@@ -12,16 +12,19 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// This file spares a start most of its hashing. Beside a large image lies its part's outline: the forks, and the hash of each bucket, as of a
-// mark that is no older than the image's. Rehash takes from it the hashes of the buckets that have not changed since.
+// Hashing every name would make a start slow. So beside a large image lies its part's outline: a file with the forks
+// and the hash of each bucket, as of a mark that is no older than the image's. Rehash takes from it the hashes of the
+// buckets that have not changed since.
 //
-// A certified root shows that those hashes are true, but not that the image has the entries behind them. See unproven.go for that.
+// A certified root shows that those hashes are true, but not that the image has the entries behind them. unproven.go
+// checks that.
 
 const (
-	// outlineShare lets a part have one version since its outline for so many names. A start then hashes at most a third of the buckets, and
-	// a version costs the writing of about 140 bytes.
+	// outlineShare sets how often an outline is written: when the part has taken one new version for every outlineShare
+	// of its names. A start then hashes at most a third of the buckets, and each version costs about 140 bytes of
+	// writing.
 	outlineShare = 32
-	// A fork's tag is followed by its two children, and a bucket's by its hash.
+	// In an outline, forkTag is followed by the fork's two children, and bucketTag by the bucket's hash.
 	forkTag, bucketTag = 1, 0
 )
 
@@ -40,15 +43,15 @@ func (h outlineHead) bytes() []byte {
 
 func outlineName(part int) string { return imageName(part) + ".outline" }
 
-// An Outline is a part's next outline.
+// An Outline is a part's new outline, which is ready to be written.
 type Outline struct {
 	config Config
 	part   int
 	data   []byte
 }
 
-// Outline returns the outline that is most overdue, or nil. The tree must have just the entries before now. Others may be reading the tree,
-// but not changing it.
+// Outline returns a new outline for the part that needs one most, or nil if none is due. The tree must hold exactly the
+// entries before the mark now. Others may be reading the tree, but not changing it.
 func (t *Tree) Outline(now Mark) *Outline {
 	number, most := 0, uint64(0)
 	for i := range t.parts {
@@ -76,7 +79,8 @@ func (p *part) outlineOverdue(c Config) uint64 {
 	return p.sinceOutline.versions - min(p.sinceOutline.versions, p.names/outlineShare)
 }
 
-// hasOutline reports whether the part's later entries show all the buckets that have changed since its outline.
+// hasOutline reports whether the part's outline can be used. That needs every change since the outline to be among the
+// entries in memory.
 func (p *part) hasOutline() bool {
 	return p.image != nil && p.outline.Mark.Place >= max(1, p.image.Mark.Place)
 }
@@ -89,21 +93,21 @@ func (p *part) trace(buf []byte, r ref, hash *record.Digest) []byte {
 	return p.trace(p.trace(append(buf, forkTag), p.fork(r)[0], &p.below(r)[0]), p.fork(r)[1], &p.below(r)[1])
 }
 
-// Write replaces the part's file. A failure only slows the next start.
+// Write replaces the part's outline on disk. A failure only slows the next start.
 func (o *Outline) Write() {
 	if disk.Room(o.config.FS)-int64(len(o.data)) >= o.config.Reserve {
 		_ = disk.WriteFile(o.config.FS, outlineName(o.part), binary.BigEndian.AppendUint32(o.data, crc32.Checksum(o.data, castagnoli)))
 	}
 }
 
-// A growth is what a part has been given since its outline.
+// A growth counts the versions and the new names that a part has taken since its outline.
 type growth struct{ versions, names uint64 }
 
 var rosterName = record.HashName(record.RosterName)
 
 func (g *growth) add(e *Entry) {
 	g.versions++
-	if e.Slot.Version == 1 || e.Slot == (record.Slot{Name: rosterName, Version: 2}) { // The first roster is in no ledger.
+	if e.Slot.Version == 1 || e.Slot == (record.Slot{Name: rosterName, Version: 2}) { // The roster's version 1 is in no ledger, so version 2 is what adds that name.
 		g.names++
 	}
 }
@@ -135,7 +139,7 @@ func (p *part) readOutline(fs disk.FS, with *reader) []byte {
 	if err != nil || end <= len(head) || !bytes.HasPrefix(data, head) || crc32.Checksum(data[:end], castagnoli) != binary.BigEndian.Uint32(data[end:]) {
 		return nil
 	}
-	// Without a fork at its top, an outline could pass one name's hash off as that of several.
+	// An outline must have a fork at its top. Otherwise a forged one could pass off one name's hash as that of several.
 	if rest, ok := skipSubtree(data[len(head):end], partBits); !ok || len(rest) > 0 || data[len(head)] != forkTag {
 		return nil
 	}
@@ -155,7 +159,8 @@ func skipSubtree(outline []byte, depth int) (rest []byte, ok bool) {
 	return skipSubtree(rest, depth+1)
 }
 
-// recall is refresh for a subtree whose outline comes next.
+// recall is like refresh, but takes the hashes of unchanged buckets from the outline. The subtree must come next in the
+// outline.
 func (h *rehasher) recall(r ref, b branch) (ref, record.Digest) {
 	tag := h.outline[0]
 	if h.outline = h.outline[1:]; tag == bucketTag {

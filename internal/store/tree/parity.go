@@ -5,16 +5,18 @@ import (
 	"fmt"
 )
 
-// This file lets an image outlast a bad sector or a flipped bit. Its entries could otherwise be found again only by reading every page of
-// the ledger, and whoever needed one would wait for that.
+// This file lets an image survive a bad sector or a flipped bit. Otherwise its entries could be recovered only by
+// reading every page of the ledger, while lookups waited.
 //
-// An image's blocks are dealt in turn to some groups, and memory holds the exclusive or of each group. So a damaged block follows from the
-// others of its group, and a run of damaged blocks can be as long as there are groups.
+// An image's blocks are dealt in turn into groups, and memory holds the XOR of each group, its parity. A damaged block
+// is rebuilt from that and the group's other blocks. So as many damaged blocks in a row can be rebuilt as there are
+// groups.
 
 const (
-	// mostGroups cover 40 KB of damage in a row, and take 10 MB for all parts together.
+	// mostGroups bounds the parity groups of one image. So many repair 40 KB of damage in a row, and take 10 MB for all
+	// parts together.
 	mostGroups = 64
-	// leastGroup keeps the parity of a small image from being nearly a copy of it.
+	// leastGroup is the fewest blocks in a group. With fewer, the parity of a small image would be nearly a copy of it.
 	leastGroup = 16
 )
 
@@ -29,7 +31,7 @@ func (p parity) add(number int, block []byte) {
 	}
 }
 
-// salvage fills in a block that has failed as part of a read, and checks it as any other.
+// salvage rebuilds from the parity a block that could not be read or has failed its checksum, and checks the result.
 func (im *image) salvage(number int, block []byte) error {
 	if im.readBlocks(block, number) == nil && sumOf(block) == im.blocks[number].sum {
 		return nil

@@ -8,10 +8,12 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// A part is one subtree. Its entries are those in its image, with the later ones in memory laid over them.
+// A part is the subtree of the names with one first byte. Most of its entries are in its image. Those that have come
+// since, called later entries, are in memory and override the image's.
 //
-// Its hashes are in a trie of forks, which ends in buckets of a few names. The trie goes as deep as the names make it, so names that
-// were ground to start alike cost no more than others. A bucket is the list of its later entries, sorted by name. The image finds the rest.
+// Its hashes are in a trie of forks, which ends in buckets of a few names each. The trie grows as deep as the names
+// need, so an attacker gains nothing by finding names whose hashes start alike. A bucket lists only its later entries,
+// sorted by name. The rest are looked up in the image.
 type part struct {
 	root   ref
 	hash   record.Digest
@@ -21,7 +23,7 @@ type part struct {
 
 	image      *image // nil until one is written
 	leaves     arena[leaf]
-	taken      sieve         // of the leaves
+	taken      sieve         // the names of the later entries
 	queue      arena[packed] // see Tree.Queue
 	milestones map[record.Slot]Entry
 
@@ -33,19 +35,22 @@ type part struct {
 	unproven     *atomic.Int32 // see unprovenPieces
 }
 
-// A ref is n for the nth fork, -n for the bucket that starts at the nth leaf, and 0 for a bucket with no later entries.
+// A ref points to a subtree of a part. It is n for the nth fork, -n for the bucket whose list starts at the nth leaf,
+// and 0 for a bucket with no later entries.
 type ref int32
 
-// A leaf is a later entry.
+// A leaf is a later entry, as a link in its bucket's list.
 type leaf struct {
 	packed
 	next ref
 }
 
 const (
-	// The most names in a bucket trade memory (104/most bytes a name) for hashing (about 1.7*most hashes for a path, or for a new name).
+	// smallBucket and largeBucket are the most names in a bucket, for a small part and a large one. Larger buckets save
+	// memory (104/most bytes a name) and cost hashing (about 1.7*most hashes for a path, or for a new name).
 	smallBucket, largeBucket = 6, 16
-	// largePart is the size from which memory matters more. It is a part's share of 8 million names.
+	// largePart is the number of names from which a part uses large buckets, to save memory. A tree of 8 million names
+	// has parts of that size.
 	largePart = 1 << 15
 )
 
@@ -132,7 +137,7 @@ func (p *part) insert(bucket *ref, before ref, e *Entry) ref {
 	return added
 }
 
-// sift adds the name of the newest leaf to the part's sieve, which is made anew at twice the size when it is full.
+// sift adds the newest leaf's name to the part's sieve. A full sieve is rebuilt at twice the size.
 func (p *part) sift(name *record.NameHash) {
 	if p.leaves.len <= namesPerWord*len(p.taken) {
 		p.taken.add(name)
@@ -158,7 +163,7 @@ func (p *part) split(bucket ref, depth int) ref {
 	return r
 }
 
-// mark keeps a milestone.
+// mark adds an entry to the part's milestones.
 func (p *part) mark(e *Entry) {
 	if p.milestones == nil {
 		p.milestones = map[record.Slot]Entry{}
@@ -166,7 +171,8 @@ func (p *part) mark(e *Entry) {
 	p.milestones[e.Slot] = *e
 }
 
-// chunkSize is small, since each of the parts leaves half a chunk of each arena unused.
+// chunkSize is how many elements an arena allocates at a time. It is small, because every arena of all 256 parts wastes
+// half a chunk on average.
 const chunkSize = 256
 
 // An arena is an array that grows without copying. Only its first chunk starts small and moves as it fills.

@@ -16,7 +16,8 @@ func (t *Tree) Path(name record.NameHash) ([]byte, Entry, error) {
 	return siblings[0], end[0], err
 }
 
-// Paths is Path for many names. The siblings inside buckets are not kept, and cost a quarter as much if many are hashed together.
+// Paths is Path for many names. The siblings inside buckets are not stored and must be hashed, which costs a quarter as
+// much when many are done together.
 func (t *Tree) Paths(siblings [][]byte, ends []Entry, names []record.NameHash) (err error) {
 	pl := planners.Get().(*planner)
 	defer planners.Put(pl)
@@ -35,13 +36,15 @@ func (t *Tree) Paths(siblings [][]byte, ends []Entry, names []record.NameHash) (
 	return nil
 }
 
-// An owedSibling is a hash that one of the paths lacks until its cell has been filled.
+// An owedSibling is a blank in one of the paths. It is filled from one of the planner's cells, once that has been
+// hashed.
 type owedSibling struct {
 	path, depth int
 	cell        int32
 }
 
-// path appends a name's siblings to buf, which is empty. Those inside the bucket are left blank, and owed to the path of this number.
+// path appends a name's siblings to buf, which is empty. It leaves blank those inside the name's bucket, and notes them
+// under this path's number for pay to fill in.
 func (pl *planner) path(t *Tree, number int, buf []byte, name record.NameHash) ([]byte, Entry, error) {
 	at := 1
 	for depth := 0; at < parts && t.top[at].names > 1; depth++ {
@@ -77,7 +80,7 @@ func (pl *planner) path(t *Tree, number int, buf []byte, name record.NameHash) (
 	return buf, entries[0], nil
 }
 
-// pay fills in the siblings that are owed, and leaves the planner ready for other work.
+// pay fills in the siblings that path has left blank, and resets the planner.
 func (pl *planner) pay(siblings [][]byte) {
 	pl.hash()
 	for _, o := range pl.owed {

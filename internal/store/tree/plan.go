@@ -22,10 +22,12 @@ func (s *steps) next() (first *step) {
 	return first
 }
 
-// A planner works out the steps for one subtree. Many hashes at once cost a quarter as much each, but a parent must wait for its children.
-// So the planner first walks the subtree and notes which hashes it needs, and then makes all those of one height together.
+// A planner works out the steps of a change to one subtree. Hashes cost a quarter as much each when many are made at
+// once, but a parent must wait for its children. So the planner first walks the subtree and notes which hashes it
+// needs, and then makes them in rounds, one for each height.
 //
-// The methods that walk are told the cell in which the subtree's hash is wanted. They return its height: how many rounds that takes.
+// A cell holds one hash. Each method that walks a subtree is told in which cell the subtree's hash is wanted, and
+// returns its height: how many rounds that hash takes.
 type planner struct {
 	reader
 	hasher simd.Hasher
@@ -35,7 +37,7 @@ type planner struct {
 	owed   []owedSibling
 }
 
-// A pairing asks for the parent of the cells left and left+1.
+// A pairing asks that the cell parent be filled with the hash of the cells left and left+1.
 type pairing struct{ parent, left int32 }
 
 type wantedStep struct {
@@ -45,7 +47,7 @@ type wantedStep struct {
 
 var planners = sync.Pool{New: func() any { return &planner{cells: make([]record.Digest, 1)} }}
 
-// change plans the subtree at r with entries in it, and adds the new names to a count.
+// change plans the insertion of entries into the subtree at r, and adds the number of new names to names.
 func (pl *planner) change(cell int32, p *part, r ref, b branch, entries []Entry, names *uint64) (height int, _ error) {
 	if r <= 0 {
 		old, err := p.bucket(&pl.reader, r, &b)
@@ -82,7 +84,7 @@ func (pl *planner) buckets(cell int32, entries []Entry, depth, most int) (height
 	return pl.pair(cell, left, max(pl.buckets(left, sides[0], depth+1, most), pl.buckets(left+1, sides[1], depth+1, most)))
 }
 
-// hashEntries asks for what the function of that name returns.
+// hashEntries plans the hash that the function hashEntries would return for these entries.
 func (pl *planner) hashEntries(cell int32, entries []Entry, depth int) (height int) {
 	switch len(entries) {
 	case 0:
@@ -100,7 +102,7 @@ func (pl *planner) hashEntries(cell int32, entries []Entry, depth int) (height i
 	return pl.pair(cell, left, max(pl.hashEntries(left, sides[0], depth+1), pl.hashEntries(left+1, sides[1], depth+1)))
 }
 
-// twoCells returns the first of two new ones, which hold anything.
+// twoCells allocates two cells in a row, and returns the first. They are not cleared.
 func (pl *planner) twoCells() int32 {
 	left := len(pl.cells)
 	if left+2 > cap(pl.cells) {

@@ -10,15 +10,17 @@ import (
 )
 
 const (
-	// unsavedShare lets one version wait in memory for so many names in images. The part whose turn has come has twice the average, so a new
-	// version costs the writing of about 9 entries, or 17 if all go to one part. A start replays an eighth as many versions as there are names.
+	// unsavedShare sets how often images are written: memory may hold one unsaved version for every unsavedShare names
+	// in images. So a start replays an eighth as many versions as there are names. The part that is written next has
+	// twice the average waiting, so each new version costs the writing of about 9 entries, or 17 if all go to one part.
 	unsavedShare = 16
-	// savedTogether is how many images Save writes side by side.
+	// savedTogether is how many images Save writes in parallel.
 	savedTogether = 8
 )
 
-// Open returns a tree with those of the directory's images that fit the caller's log, and the first page that some part lacks. Load the
-// entries from there on, and Rehash. Nothing else may be asked of the tree before its root has been compared with a certified one.
+// Open returns a tree with those of the directory's images that fits accepts, and the first page whose entries some
+// part lacks. The caller must Load the entries from that page on, Rehash, and compare the root with a certified one.
+// Until then it may ask nothing else of the tree.
 func Open(c Config, fits func(m Mark, bytes int64) bool) (t *Tree, page uint64) {
 	t = New(c)
 	names, _ := c.FS.List() // The tree can do without its images.
@@ -64,7 +66,7 @@ func RemoveImages(fs disk.FS) error {
 // HasImages reports whether any part has an image.
 func (t *Tree) HasImages() bool { return t.any(func(*image) bool { return true }) }
 
-// Damaged reports whether any method has failed.
+// Damaged reports whether any read of an image has failed.
 func (t *Tree) Damaged() bool { return t.any(func(im *image) bool { return im.damaged.Load() }) }
 
 func (t *Tree) any(test func(*image) bool) bool {
@@ -103,7 +105,8 @@ func (t *Tree) stored() (names uint64) {
 
 func (t *Tree) allowance() uint64 { return max(t.config.Unsaved, t.stored()/unsavedShare) }
 
-// Due reports whether an image should be written: one is worn, too much waits in memory, or a part is so far behind that it would slow a start.
+// Due reports whether an image should be written. That is so if one has needed its parity, if too many versions wait in
+// memory, or if a part's image is so old that it would slow a start.
 func (t *Tree) Due() bool {
 	switch {
 	case t.config.FS == nil || t.versions < t.resting:
@@ -120,7 +123,8 @@ func (t *Tree) Due() bool {
 	return max(unsaved, (t.versions-oldest)/3) > t.allowance()
 }
 
-// byTurn returns the numbers of the parts: those with a worn image, and then the others, that with the oldest image first.
+// byTurn returns the numbers of the parts in the order in which their images should be written: worn images first, and
+// then the oldest.
 func (t *Tree) byTurn() []int {
 	var ranks [parts]uint64 // 0 comes first
 	numbers := make([]int, parts)
@@ -135,10 +139,12 @@ func (t *Tree) byTurn() []int {
 	return numbers
 }
 
-// Save writes and adopts images for as long as any is due. The tree must have just the entries before now. Nobody else may be changing it.
+// Save writes and adopts images for as long as any is due. The tree must hold exactly the entries before the mark now,
+// and nobody else may be changing it.
 func (t *Tree) Save(now Mark, exclusively func(func())) (err error) {
 	for t.Due() {
-		// While a lost image is made again, the others are ahead of now, and must stay as they are.
+		// While the ledger is replayed to rebuild a lost image, the other images are newer than now. They must not be
+		// replaced with older ones.
 		numbers := slices.DeleteFunc(t.byTurn(), func(i int) bool { return t.parts[i].image.mark().Place > now.Place })
 		drafts := make([]*Draft, min(savedTogether, len(numbers)))
 		parallel.For(len(drafts), t.versions >= manyEntries, func(i int) {

@@ -6,8 +6,9 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// A sieve is a blocked Bloom filter over some names of a part. Each name sets three bits in one word. So one read of memory shows that a name
-// is free, as nearly all that are claimed are. It is wrong for about two in a hundred of those.
+// A sieve is a blocked Bloom filter over some names of a part, in which each name sets three bits of one word. Nearly
+// every name that is claimed is free, and the sieve shows that with one read of memory. For about two free names in a
+// hundred it cannot tell.
 type sieve []uint64
 
 const namesPerWord = 6

@@ -1,13 +1,16 @@
-// Package tree holds the tree of names that cert.Leaf defines. It is also the index of the ledger.
+// Package tree holds the Merkle tree of names that cert.Leaf defines. It also serves as the ledger's index, since each
+// entry says where a name's record is stored.
 //
-// The first byte of a name chooses one of 256 parts, which share nothing and so can be worked on side by side. Most of a part's entries are
-// sorted in a mapped file, its image. Later entries wait in memory, and the parts take turns to merge those into a new image. Hashes are kept
-// in memory down to subtrees of a few names, and are computed below that when a path is asked for. A large tree takes about 15 bytes of
-// memory for a name, in arrays that the garbage collector need not read, and 80 of disk. A small one has no images.
+// The first byte of a name's hash chooses one of 256 parts, which share nothing and so can be worked on in parallel.
+// Most of a part's entries are in its image, a sorted file that is mapped into memory. Later entries wait in memory,
+// and the parts take turns to merge those into a new image. Hashes are kept in memory down to buckets, which are
+// subtrees of a few names. Below that they are computed when a path is asked for. A large tree takes about 15 bytes of
+// memory for a name, in arrays that the garbage collector need not scan, and 80 of disk. A small one has no images.
 //
-// Nothing in an image is taken on trust. The caller compares the root from Rehash with a certified one, and no entry is used before it has been
-// hashed up to that root. Every later read is checked against checksums that were taken of those same bytes, and that never leave memory.
-// A block that fails is worked out again from a parity, which is in memory too.
+// A disk may return wrong bytes, so nothing in an image is taken on trust. The caller compares the root from Rehash
+// with a certified one, and no entry is used before it has been hashed up to that root. Every later read is checked
+// against checksums of those same bytes, which never leave memory. A block that fails is rebuilt from a parity, which
+// is in memory too.
 package tree
 
 import (
@@ -22,9 +25,10 @@ import (
 const (
 	partBits = 8
 	parts    = 1 << partBits
-	// manyEntries are enough to be worth more than one core.
+	// manyEntries is the number of entries from which work on them is spread over several cores.
 	manyEntries = 2048
-	// milestoneEvery bounds the walk back to an old version: the tree keeps each such version of a name, besides the newest.
+	// milestoneEvery is the distance between milestones, the old versions of a name that the tree keeps besides the
+	// newest. It bounds the walk back to any old version.
 	milestoneEvery = 256
 )
 
@@ -36,22 +40,25 @@ type Config struct {
 	Unsaved uint64
 	// Reserve is the room that images leave on the disk for files that a server cannot do without. Zero means 1 GiB.
 	Reserve int64
-	// Quick lets Open use outlines. It is for a caller that goes on to call Confirm, since reads are several times slower until then.
+	// Quick lets Open take hashes from outlines, which shortens a start. Reads are then several times slower until
+	// Confirm has finished, so set it only if Confirm will be called.
 	Quick bool
 }
 
 // A Tree may be read from many goroutines, or changed by one. The zero Tree is empty, and stays in memory.
 //
-// Every error of its methods is ErrDamaged. What the tree does answer after that is still right, but it should be built again.
+// Every error of its methods is ErrDamaged. After such an error the tree's answers are still right, but some will fail,
+// so it should be built again.
 type Tree struct {
 	config Config
 	parts  [parts]part
-	// top sums up the subtrees above the parts. The root is at 1, the children of i at 2i and 2i+1, and part p at parts+p.
+	// top has the hash and the count of names of each subtree from the root down to the parts. The root is at 1, the
+	// children of i at 2i and 2i+1, and part p at parts+p.
 	top [2 * parts]summary
 
 	versions uint64 // how many it has been given
 	covered  uint64 // the first place that none of the images from Open covers
-	resting  uint64 // after a failure, no image is written until it has been given so many
+	resting  uint64 // after a failed write, the next image waits until versions has reached this
 }
 
 // New returns an empty tree.

@@ -8,14 +8,15 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// A part whose hashes have come from its outline is unproven: its image could lack a name, or have a false entry, under a true root.
-// So whoever reads one of its buckets hashes that too, and compares it with the hash in the trie, and nobody believes its sieve.
-// Confirm does the same for all buckets, one piece of a part at a time, after which that piece is read at the usual cost.
+// A part that took its hashes from its outline is called unproven: its root is true, but its image could still lack a
+// name or hold a false entry. So each read of one of its buckets hashes the entries and compares the result with the
+// trie, and its sieve is not used. Confirm checks all the buckets in that way, one piece of a part at a time. A piece
+// that has been checked is read at the usual cost.
 
 const (
 	pieceBits = 5
 	pieces    = 1 << pieceBits
-	// confirmedTogether is how many parts Confirm works on side by side.
+	// confirmedTogether is how many parts Confirm works on in parallel.
 	confirmedTogether = 8
 )
 
@@ -38,7 +39,8 @@ func (p *part) hashOf(name *record.NameHash) record.Digest {
 	return *hash
 }
 
-// prove checks all the entries of a bucket against the trie, if that has yet to be done. A bucket is of the piece in which it begins.
+// prove checks a bucket's entries against its hash in the trie, unless Confirm has already done so. A bucket that spans
+// several pieces counts as part of the first.
 func (p *part) prove(entries []Entry, b *branch) error {
 	if pieceOf(&b.first) < p.unprovenPieces() && hashEntries(entries, b.depth) != p.hashOf(&b.first) {
 		return p.image.fail(errors.New("its entries are not the certified ones"))
@@ -60,7 +62,8 @@ func (p *part) getUnproven(name *record.NameHash) (Entry, error) {
 	return Entry{}, err
 }
 
-// Confirm proves a few more pieces, and reports whether there were any. Others may be reading the tree, but not changing or confirming it.
+// Confirm checks a few more pieces of the images against the hashes from the outlines, and reports whether any were
+// left. Others may be reading the tree, but not changing or confirming it.
 func (t *Tree) Confirm() (bool, error) {
 	var next []*part
 	for i := 0; i < parts && len(next) < confirmedTogether; i++ {

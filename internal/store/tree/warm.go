@@ -8,13 +8,14 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// warmGroup is how many names Warming walks in step.
+// warmGroup is how many names Warming walks down the tree together.
 const warmGroup = 32
 
-// Warming yields 0 to n-1, each once the part of the tree that its name leads through is in the processor's cache. It
-// reads the tree as Path does.
+// Warming yields the numbers 0 to n-1. Before it yields i, it brings the path to name(i) into the processor's cache.
+// Like Path, it reads the tree.
 //
-// A walk down a large tree is nearly all waiting for memory, one node after another. Walks taken in step wait together.
+// A walk down a large tree spends nearly all its time waiting for memory, one node after another. Several walks that
+// advance in step wait at the same time.
 func (t *Tree) Warming(n int, name func(i int) record.NameHash) iter.Seq[int] {
 	return func(yield func(int) bool) {
 		var names [warmGroup]record.NameHash
@@ -38,7 +39,8 @@ func (t *Tree) Warming(n int, name func(i int) record.NameHash) iter.Seq[int] {
 // warmFor brings into the cache the forks and buckets on the way to some entries of a part.
 func (p *part) warmFor(entries []Entry) {
 	var walks [warmGroup]walk
-	// More would push the first out again. They are then so dense that the trie is read nearly in order.
+	// Warming more entries than these would push the first ones out of the cache. It is needless too, since with so
+	// many the trie is read nearly in order.
 	for group := range slices.Chunk(entries[:min(len(entries), 64*warmGroup)], warmGroup) {
 		for i := range group {
 			walks[i] = p.walkTo(&group[i].Slot.Name)
@@ -56,7 +58,7 @@ type walk struct {
 
 func (p *part) walkTo(name *record.NameHash) walk { return walk{p, name, p.root} }
 
-// warm reads the forks and leaves on the way, and perhaps the forks' hashes.
+// warm reads the forks and leaves along some walks, and the forks' hashes if asked, only to bring them into the cache.
 func warm(walks []walk, hashes bool) {
 	var touched byte
 	for depth, walking := partBits, len(walks) > 1; walking; depth++ {
