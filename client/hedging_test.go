@@ -263,7 +263,7 @@ func TestAOneShotClaimTakesOneRaceAndFiveHandshakes(t *testing.T) {
 
 // Only the seat that carries a claim sends its certificate.
 func TestAClaimGoesToTwoSeatsOrFiveAndHasOneCertificate(t *testing.T) {
-	for latency, copies := range map[time.Duration]int{40 * ms: 1, 400 * ms: 2, 900 * ms: 2, 1900 * ms: 5} {
+	for latency, copies := range map[time.Duration]int{40 * ms: 1, 400 * ms: 2, 900 * ms: 2, 1200 * ms: 5, 1900 * ms: 5} {
 		t.Run(latency.String(), func(t *testing.T) {
 			simulate(t, func(t *testing.T) {
 				const writes = 200
@@ -286,7 +286,7 @@ func TestAClaimGoesToTwoSeatsOrFiveAndHasOneCertificate(t *testing.T) {
 
 // An update is slow sooner than a claim is, after 600 ms. It is too brief for a second request, so each of its seats sends the certificate.
 func TestAnUpdateGoesToTwoSeatsOrFiveAndHasACertificateFromEach(t *testing.T) {
-	for latency, copies := range map[time.Duration]int{40 * ms: 1, 400 * ms: 2, 500 * ms: 2, 1100 * ms: 5, 1900 * ms: 5} {
+	for latency, copies := range map[time.Duration]int{40 * ms: 1, 400 * ms: 2, 500 * ms: 2, 800 * ms: 5, 1100 * ms: 5, 1900 * ms: 5} {
 		t.Run(latency.String(), func(t *testing.T) {
 			simulate(t, func(t *testing.T) {
 				d := newFakeSeats(t, latency)

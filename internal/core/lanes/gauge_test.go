@@ -40,7 +40,9 @@ type comingReceipt struct {
 	key  wire.BundleKey
 }
 
-func (s *sounding) run(span time.Duration, took receiptTimes) {
+// run returns the longest queue that the gauge has shown in the last second.
+func (s *sounding) run(span time.Duration, took receiptTimes) (queue time.Duration) {
+	lastSecond := s.Now + span - time.Second
 	for turn := range int(span / s.BundleEvery) {
 		key := s.Send(seal.Hash(s.envelope), nil, nil).Key()
 		for seat := range int(s.Size) {
@@ -51,9 +53,13 @@ func (s *sounding) run(span time.Duration, took receiptTimes) {
 		slices.SortStableFunc(s.coming, func(a, b comingReceipt) int { return cmp.Compare(a.at, b.at) })
 		for s.Pass(s.BundleEvery); len(s.coming) > 0 && s.coming[0].at <= s.Now; s.coming = s.coming[1:] {
 			s.Hear(s.Report(s.coming[0].seat, wire.Report{Number: 1, Receipts: []wire.Receipt{{Bundle: s.coming[0].key, Good: wire.All(1)}}}))
+			if s.Now > lastSecond {
+				queue = max(queue, s.Queue())
+			}
 		}
 		world.Take(&s.Sent)
 	}
+	return queue
 }
 
 func TestTheGaugeShowsOnlyAQueueThatAQuorumMustWaitFor(t *testing.T) {
@@ -71,8 +77,10 @@ func TestTheGaugeShowsOnlyAQueueThatAQuorumMustWaitFor(t *testing.T) {
 	} {
 		s := &sounding{rig: newRig(t)}
 		s.run(time.Second, beside(10*ms, 300*ms))
-		if s.run(2*time.Second, c.took); s.Queue() > s.QueueAim != c.queued || s.ninth.distance > 330*ms {
-			t.Errorf("%s: the gauge shows a queue of %v and a distance of %v", name, s.Queue(), s.ninth.distance)
+		for _, span := range []time.Duration{2 * time.Second, 6 * time.Second} { // The late liars' receipts come only in the longer span.
+			if queue := s.run(span, c.took); queue > s.QueueAim != c.queued || s.ninth.distance > 330*ms {
+				t.Errorf("%s: the gauge shows a queue of %v and a distance of %v", name, queue, s.ninth.distance)
+			}
 		}
 	}
 }

@@ -167,10 +167,12 @@ func (j *judge) finalHistory(events []*event) *timeline {
 }
 
 // savedSince checks that what a second reading adds to a history was saved after the first began, which would otherwise have been stale.
+// A date that lies in the future shows nothing, since wrong clocks have then moved the agreed time.
 func (j *judge) savedSince(h *timeline, first, second *event) {
 	seen := h.newestBefore(first.Start)
 	j.require(nothingIsLost, seen.version <= h.audited, "%v has %d versions, but version %d was shown by %v", first, h.audited, seen.version, seen.event)
-	j.require(wholeHistories, len(second.Got) > h.audited && second.AsOf >= first.Start-dateLag,
+	datedSince := second.AsOf >= first.Start-dateLag && second.AsOf <= second.End+stall
+	j.require(wholeHistories, len(second.Got) > h.audited && datedSince,
 		"%v has %d versions, and a later one %d, of which the next is dated %.1f s", first, h.audited, len(second.Got), second.AsOf.Seconds())
 }
 

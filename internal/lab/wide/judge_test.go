@@ -261,6 +261,11 @@ var lies = []lie{
 	{"a history has a rival for a version", promises(wholeHistories), func(s *story) { s.events["history"].Earlier = raw(s.rival) }},
 	{"a final history lacks a write that is dated before it", promises(wholeHistories), landsDuringAudit(unknown, 198)},
 	{"a final history lacks a write that has no date", promises(wholeHistories), landsDuringAudit(unknown, 0)},
+	{"a final history lacks a write that wrong clocks have dated", promises(wholeHistories), landsDuringAudit(unknown, 100_000_000)},
+	{"a second reading lacks a write that the first has", promises(wholeHistories), func(s *story) {
+		landsDuringAudit(unknown, 201)(s)
+		s.events["final"].Got, s.events["second reading"].Got = raw(s.v[1:]...), raw(s.v[1:5]...)
+	}},
 	{"a final history lacks a saved write that a later one has", promises(nothingIsLost), landsDuringAudit(saved, 201)},
 	{"a refused write lands during the audit", promises(trueExitCodes), landsDuringAudit(refused, 201)},
 	{"a transfer empties the zone", promises(trueZone), func(s *story) {
