@@ -1390,3 +1390,29 @@ Of 77 names, 47 were only renamed, all in 2e80e5df, which changed no number or c
 | The RDAP benchmark has 32 connections and waits when it is refused | It is no test of a promise, and now keeps to the documented limits |
 | The wide check lets a write of unknown outcome land during its audit | As strict, but for a stale history that lacks a write which is under a second old and which no client has seen |
 | New arguments, moved helpers and added assertions in other commits | The same tests, or stricter |
+
+## A second reader of the restored tests and of the audit's second reading
+
+A model that had written none of 2de3ea97, ce76a07b, cb469287 and cf4cf6b3 compared each test with the one that had been removed, and planted faults in the code under test. Hardware: 2 of 32 shared vCPUs.
+
+### Weaker, and mended
+
+| Change | Verdict | Now |
+|---|---|---|
+| `TestTheGaugeShowsOnlyAQueueThatAQuorumMustWaitFor` goes through real reports | The late liars' receipts took 5 s in a span of 2 s, so they never came, and the case was that of silent liars. It also read the gauge just when a lost packet did not show. A gauge that timed every receipt after the ninth passed, and so did one that believed a single slow receipt. It hid nothing | It runs 6 s more, and reads the gauge after each receipt. Both faults fail it, as do five others |
+| The audit lets a write land between two readings, if its date is later than the first | In the plan `machines`, wrong clocks can move the agreed time years ahead, and every date then counted as later. A stale history passed there, if no client had seen the missing write. This was found by reading, and shown on the judge alone | A date over a minute after the second reading excuses nothing. So in that plan a write that really lands during the audit can fail the check, as it did everywhere before cb469287 |
+
+Otherwise a stale history passes only if it lacks a write that no client has seen, and that reached the ledger later than a second before the reading. Without the check of the date, or of what clients have seen, the judge's test fails. Nothing tested a second reading that is shorter than the first, and a case now does.
+
+### As strict
+
+| Test | Planted faults |
+|---|---|
+| `TestALongerRouteSoonCountsAsDistance` | It has the original's times and bounds. With a drift five times as fast it passes, and its mark then fails the run |
+| `TestRushBesideALeaderWithOneDarling` | It has the original's attack and limit. It fails if `FinishWithin` is 200 ms |
+| `TestInARushNoLaneGetsMuchMoreThanTheFifthBusiest` | It fails with 3/2, with the fourth or the sixth busiest, with a cap on a good day, and with none while claims are late |
+| `TestWhatAPeerCanDrawByAskingIsBounded` | It fails if a copy counts for four fifths of its length, or if feeds ignore `HelpBytes`. The removed test was expected to fail, and demanded a rule that was given up |
+| The two tests of how many seats a write goes to | The update's fails if it is slow after 300 or 1,250 ms. But 1,000 ms passed, and so did 1,700 ms for a claim. The original's gap was as wide. Each has one more latency now, and fails on those |
+| `TestAOneShotClaimTakesOneRaceAndFiveHandshakes` | None was planted. It differs from the original only by five for two |
+| `TestAttackByChargingCopiesToTheSharedRate` | It fails on its mutation, with an update of 450 ms, which the earlier limit of 500 would have let pass |
+| `TestOnlyAnUpdateThatNeedsACheckCostsOne` | It fails if a marked update costs a check, or a prompt one does not |

@@ -46,3 +46,29 @@ The manual was not cut further, since shortening the arguments is what had made 
 The room came from the steps for older releases. Their tables had said both what changed and what to do, and the changelog's lists now say only the second. Without the protocol and the page on performance, `wc -w` gives about 47,400 words both before and after.
 
 **What was untrue.** Comparing the pages with the help, the protocol and the code's constants found two stale statements. A long stop was said to need a rejoin, and an operator was said to stop its receipts at a backlog of 100,000, where the limit is 200,000. No procedure was run for this, except those that are tests.
+
+## Following the plainer manual
+
+A model that had written none of it first read the README and the page of words. It then drew 30 of the 675 prose paragraphs in docs/ that have 20 words or more, without performance.md, at ed0e8a4b and with Python's seed 2631. It judged each alone, under its page's title, before it saw any code.
+
+| Paragraphs | Understood at first reading |
+|---|--:|
+| The first 10 | 3 |
+| The next 20 | 8 |
+| Of those 30, on the protocol's two pages | 0 of 9 |
+| On the other pages | 11 of 21 |
+
+Two things stopped it. A paragraph pointed back with "this", "the same flag" or "the public's". Or it used a word that an earlier paragraph had defined, such as manager, savings, chain or id. About 130 such sentences outside the protocol now name their subject. The reader knew the project by then, so it made no second count.
+
+It then ran 13 operators of one shard as separate processes, installed under `--root` and without systemd. It followed the ceremony, changes of the rules, sponsors and statements, a move, a lost disk, a power cut, a replacement, a new key, a rescue that lost writes, and the upgrade from 95d457b7. It compared the other pages with their earlier text.
+
+| The manual said | What is true |
+|---|---|
+| `grep -o ' end=…'` finds a handover's digest in the log | An installed operator logs JSON, in which that finds nothing. The wide check's operators log text. This fault was older than the rewrite |
+| If a rescue loses a release and your later claim, claim the name again | The name has its earlier owner again, so the release must be submitted first |
+| A restarted operator rejoins if the roster has changed meanwhile | It fetched a checkpoint and went on, and its log showed no rejoin |
+| An operator throws a copied directory away | It sets the log aside, and keeps the ledger |
+| A reader that knows of a new key accepts nothing of the old roster | It still accepts the changes of roster |
+| Amend an upgraded registry to revision 3 | That works, but `ark status` suggests only the next revision, which may be 2 |
+
+The rewrite had also dropped some facts that still hold, and they are back. Among them: a party counts as faulty until it has moved to its new address, a rescue's signature cannot be taken back, a retried claim can undo a release, and a registrar's plans must move with its key.
