@@ -16,8 +16,9 @@ type Span struct {
 	Comments   [][]byte // on those lines, each from its semicolon on
 }
 
-// Entries yields each record or directive as one line, without comments or parentheses, and the lines that it came from.
-// Splitting here lets one bad entry fail alone, and leaves no way to disguise a directive.
+// Entries yields each record or directive as one line, without comments or parentheses, and the lines that it came
+// from. Splitting the text before it is parsed lets one bad entry fail alone, and leaves no way to disguise a
+// directive.
 func Entries(data []byte) iter.Seq2[Span, string] { return Split(data, false) }
 
 // Split is Entries. If aligned is set, comments become spaces, so that each word has the same offset in the entry as in its source.

@@ -10,8 +10,9 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// A reference names a string, and anybody can claim a name that has been released. So a record pins each name that it refers to, with
-// the tenure that the name was held under, and the reference lapses when that tenure ends. See journal/references.md.
+// A record's data can refer to other .ark names, and anybody can claim one of those once it has been released. So the
+// record pins each name that it refers to, by listing that name's tenure, and the reference lapses when that tenure
+// ends. See journal/references.md.
 
 // pinsTag is the extension that holds the pins: for each name in turn, its length, its bytes and its tenure.
 const pinsTag = 1
@@ -28,9 +29,9 @@ func ListedPin(r *record.Record, target string) record.Tenure {
 	return record.Tenure{}
 }
 
-// ServerPin returns the tenure under which target must be held for r's NS records in it to be served. A record of format 1
-// can list no pins, and a writer may leave one out. Such a server must not pass to a later claim, so its pin is the tenure that all
-// claims of format 1 share.
+// ServerPin returns the tenure that target must have for r's name servers in it to be served. r may list none, since a
+// record of format 1 cannot and a writer may leave one out. The pin is then the tenure that all claims of format 1
+// share, so that the server does not pass to a later claim.
 func ServerPin(r *record.Record, target string) record.Tenure {
 	return cmp.Or(ListedPin(r, target), record.Format1Tenure())
 }
@@ -45,8 +46,9 @@ func (p *pin) Code(c *codec.Codec) {
 	c.Fixed(p.tenure[:])
 }
 
-// An UnownedError means that a new reference cannot be pinned: its target has no owner, or not the one that an older reference is
-// pinned to. A name has one pin, so the new reference would bring the lapsed one back.
+// An UnownedError means that a new reference cannot be pinned. Either its target has no owner, or an older reference to
+// the same target has lapsed. A record has one pin for each target, so a new pin would bring that lapsed reference
+// back.
 type UnownedError struct {
 	Reference
 	Lapsed string // the Text of that older reference, or ""
@@ -72,9 +74,9 @@ func (r Reference) hasLapsed(in, target *record.Record) bool {
 
 // Pin sets the pins of next, whose data must be final. from is the record that the data was edited from, or nil.
 //
-// A reference that from has too keeps its pin, even if that has lapsed, so an edit never hands a name to whoever has claimed its target
-// since. For a name that is newly referred to, Pin calls lookUp, which returns the newest record or nil. An error of lookUp is passed on.
-// Pin does nothing in format 1.
+// A reference that is also in from keeps its pin, even if that has lapsed. So an edit never hands a name to whoever has
+// claimed its target since. For a name that is newly referred to, Pin calls lookUp, which returns the newest record or
+// nil. An error of lookUp is passed on. Pin does nothing in format 1.
 func Pin(next *record.Content, from *record.Record, lookUp func(name string) (*record.Record, error)) error {
 	if next.Format == record.Format1 {
 		return nil
@@ -121,8 +123,8 @@ func Pin(next *record.Content, from *record.Record, lookUp func(name string) (*r
 	return nil
 }
 
-// Repinned returns the names that next refers to as from did, but under another pin. The text does not show that, so those who sign a
-// draft must be told.
+// Repinned returns the names that both from and next refer to, but with different pins. The text does not show that
+// change, so those who sign a draft must be told.
 func Repinned(from, next *record.Record) (targets []string) {
 	if from.Free() {
 		return nil

@@ -18,7 +18,8 @@ type line struct {
 	origin string // absolute
 }
 
-// linesOf tells each entry's type from its values. It judges nothing, so it also yields lines that a gateway would leave out.
+// linesOf yields each entry of a name's data with its type and values. It checks nothing, so it also yields lines that
+// a gateway would leave out.
 func linesOf(name string, data []byte) iter.Seq[line] {
 	return func(yield func(line) bool) {
 		origin := name + "."
@@ -82,8 +83,8 @@ func References(name string, data []byte) (found []Reference) {
 	return found
 }
 
-// CheckAddresses returns an error if data has an A or AAAA record with no such address, and the data before it has not. Gateways would
-// leave that line out. Other text passes, since a program may keep what it likes in a name.
+// CheckAddresses returns an error if data has a new A or AAAA record whose value is not such an address, since gateways
+// would leave that line out. Other text passes, since a program may keep what it likes in a name.
 func CheckAddresses(name string, before, data []byte) error {
 	old := badAddresses(name, before)
 	for _, l := range badAddresses(name, data) {

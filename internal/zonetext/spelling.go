@@ -8,8 +8,9 @@ import (
 	"strings"
 )
 
-// Zone text can spell one host in many ways. A server that a gateway reads and a writer misses would have no pin, and
-// would pass to whoever claimed its name next. So hosts are brought to one spelling here, as in JavaScript and Python.
+// Zone text can spell one host in many ways. If a gateway recognised a name server that the writer had missed, that
+// server would have no pin, and would pass to whoever claimed its name next. So hosts are brought to one spelling here,
+// as in JavaScript and Python.
 
 var escape = regexp.MustCompile(`(?s)\\([0-9]{3}|.)`)
 

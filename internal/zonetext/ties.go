@@ -13,8 +13,8 @@ type Tie struct {
 	Tenure       record.Tenure
 }
 
-// Ties returns those of a name's record and of the record that it includes, which may be nil. Where both have a server, the owner's
-// pin counts.
+// Ties returns the ties of the name servers in a name's record and in the record that it includes, which may be nil. If
+// both have the same server, the owner's pin counts.
 func Ties(own, included *record.Record) (ties []Tie) {
 	var seen []Reference
 	for _, r := range []*record.Record{own, included} {
@@ -22,7 +22,7 @@ func Ties(own, included *record.Record) (ties []Tie) {
 			continue
 		}
 		for _, ref := range References(own.Name, r.Data) {
-			// A manager's own servers lapse with the line that includes them.
+			// A server inside the included name itself needs no tie, since it lapses with the $INCLUDE line.
 			if ref.isInclude() || ref.Target == r.Name || slices.Contains(seen, ref) {
 				continue
 			}

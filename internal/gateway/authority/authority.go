@@ -75,7 +75,7 @@ func acceptRequests(h dns.Header) dns.MsgAcceptAction {
 	return dns.MsgAccept
 }
 
-// masking hides each request's OPT record from the library, and its fragile ones.
+// masking hides each request's OPT record and fragile records from the DNS library, which would misread them.
 type masking struct{ inner dns.Reader }
 
 func (m masking) ReadTCP(conn net.Conn, timeout time.Duration) ([]byte, error) {
@@ -92,7 +92,7 @@ func (m masking) ReadUDP(conn *net.UDPConn, timeout time.Duration) ([]byte, *dns
 	return packet, session, err
 }
 
-// unmasking verifies a masked request as it was sent.
+// unmasking undoes that masking before it verifies a TSIG signature, which covers the request as it was sent.
 type unmasking struct{ Keys }
 
 func (u unmasking) Verify(message []byte, t *dns.TSIG) error {
@@ -118,9 +118,10 @@ func (ks Keys) Check(w dns.ResponseWriter, m *dns.Msg) *Request {
 	return r
 }
 
-// authenticate returns the key that has signed a request, if any has. It does so beside ErrBadTime too. verified is the library's verdict.
+// authenticate returns the key that has signed a request, if any has. It returns the key even with ErrBadTime. verified
+// is the library's verdict on the signature.
 func (ks Keys) authenticate(m *dns.Msg, verified error) (*Key, error) {
-	// The library verifies the first TSIG record, and IsTsig returns the last. If there could be two, the holder of one
+	// Refuse a second TSIG record. The library verifies the first, and IsTsig returns the last, so the holder of one
 	// key could pass for the holder of another.
 	t := m.IsTsig()
 	isStray := func(rr dns.RR) bool { other, ok := rr.(*dns.TSIG); return ok && other != t }

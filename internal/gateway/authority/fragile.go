@@ -10,13 +10,14 @@ import (
 	"github.com/ark-registry/ark/internal/gateway/zone/rrtext"
 )
 
-// The library fails a whole message over some lawful records, and alters others. So it is shown the types in zone.Fragile under numbers
-// whose data it keeps as bytes, as package edns does for the OPT record.
+// The DNS library rejects a whole message over some lawful records, and alters others. zone.Fragile lists their types.
+// So those records are shown to it under unassigned type numbers, called masks, whose data it keeps as bytes. Package
+// edns does the same for the OPT record.
 
 // firstMask is the first of those numbers. They are unassigned, and in the range that no zone can hold (RFC 6895, section 3.1).
 const firstMask = 200
 
-// swapped gives a fragile type its mask, and a mask its type.
+// swapped returns the mask of a fragile type, or the type of a mask.
 func swapped(rrtype uint16) uint16 {
 	if i := slices.Index(rrtext.Fragile, rrtype); i >= 0 {
 		return firstMask + uint16(i)

@@ -86,7 +86,8 @@ func (ks Keys) Generate(message []byte, t *dns.TSIG) ([]byte, error) {
 	return k.MAC(message), nil
 }
 
-// Verify checks the MAC of a message. It must be whole, since a shortened copy would not be recognised as a replay.
+// Verify checks the MAC of a message. It refuses a shortened MAC, because the replay guard would not recognise a copy
+// of an update that has one.
 func (ks Keys) Verify(message []byte, t *dns.TSIG) error {
 	want, err := ks.Generate(message, t)
 	switch got, _ := hex.DecodeString(t.MAC); {

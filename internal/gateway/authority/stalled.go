@@ -8,8 +8,8 @@ import (
 // writePatience is how long a peer may take to make room for one message. It is a variable for the sake of a test.
 var writePatience = 30 * time.Second
 
-// An impatientListener's connections close when their peer stops reading. The library sets no deadline for writes, so stalled transfers
-// would keep all the places of their address for ever.
+// An impatientListener closes a connection whose peer stops reading. The library sets no deadline for writes, so
+// stalled transfers would otherwise use up their address's connections for ever.
 type impatientListener struct{ net.Listener }
 
 func (l impatientListener) Accept() (net.Conn, error) {

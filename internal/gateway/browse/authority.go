@@ -19,11 +19,12 @@ import (
 	"github.com/ark-registry/ark/internal/store/files"
 )
 
-// An Authority signs the certificates that the proxy shows to browsers. It is made on the reader's machine, and only that reader's
-// browsers trust it.
+// An Authority signs the certificates that the proxy shows to browsers. It is made on the reader's machine, and only
+// that reader's browsers trust it.
 //
-// Whoever steals its key must be unable to pose as any other site, so it is confined to web servers under .ark. Some programs ignore the
-// constraints of a root. So the key that is kept is an issuer's, which has the same constraints, and the root's key is never stored.
+// Whoever steals its key must be unable to pose as any other site, so its certificates are constrained to web servers
+// under .ark. Some programs ignore the constraints of a root. So the key that is kept is that of an intermediate issuer
+// with the same constraints, and the root's key is never stored.
 type Authority struct {
 	// RootPath is the file with the certificate for browsers to trust.
 	RootPath string
@@ -68,7 +69,8 @@ func createAuthority(dir string) error {
 	if err := errors.Join(rootErr, issuerErr, files.MakeDir(dir)); err != nil {
 		return err
 	}
-	// A browser that has met an earlier authority of the same name would take this one's signatures for false.
+	// Give each authority a new name. A browser that had met an earlier one of the same name would take this one's
+	// signatures for false.
 	serial := rand.Text()[:8]
 	template := confined(".ark sites on this machine "+serial, 1)
 	root, err := x509.CreateCertificate(rand.Reader, template, template, rootKey.Public(), rootKey)
@@ -90,8 +92,8 @@ func createAuthority(dir string) error {
 	return files.Create(KeyPath(dir), slices.Concat(encode("CERTIFICATE", issuer), encode("CERTIFICATE", root), encode("PRIVATE KEY", secret)), 0o600)
 }
 
-// confined returns the template of an authority that may have so many more below it. A kind of name that has no constraint is allowed, so
-// addresses, mailboxes and URIs each need their own.
+// confined returns the template of an authority that is constrained to .ark, and may have so many further authorities
+// below it. X.509 allows any kind of name that has no constraint, so addresses, mailboxes and URIs each need their own.
 func confined(title string, below int) *x509.Certificate {
 	ark := []string{".ark"}
 	return &x509.Certificate{

@@ -79,7 +79,7 @@ func race(ctx context.Context, addrs []netip.Addr, port uint16, config *tls.Conf
 		case a := <-attempts:
 			if waiting--; a.err == nil {
 				return a.site, nil
-			} else if !errors.Is(problem, dane.ErrWrongKey) { // That is what the reader most needs to hear.
+			} else if !errors.Is(problem, dane.ErrWrongKey) { // Keep ErrWrongKey over other errors, since it is what the reader most needs to hear.
 				problem = a.err
 			}
 		}

@@ -38,8 +38,9 @@ const (
 type Proxy struct {
 	Finder    *dane.Finder
 	Authority *Authority
-	// Allowed are the networks at which a site may be, besides the Internet's. A browser keeps a stranger's page from reading the servers on
-	// its own machine and network, but cannot see where a proxy connects. So the proxy refuses all others.
+	// Allowed are the networks at which a site may be, besides the public Internet. The proxy refuses all others. A
+	// browser keeps a stranger's page from reading the servers on its own machine and network, but it cannot see where
+	// a proxy connects.
 	Allowed []netip.Prefix
 	// Timeout is how long it may take to find a site and connect to it.
 	Timeout time.Duration
@@ -73,7 +74,8 @@ func (p *Proxy) Serve(ctx context.Context, listener net.Listener) error {
 
 var isArkHost = regexp.MustCompile(`^([a-z0-9_-]{1,63}\.)+ark$`).MatchString
 
-// handle takes the host from the request's target, and never from its Host header, which a page could send to this port by itself.
+// handle serves one request from a browser. It takes the host from the request's target, and never from its Host
+// header, which a hostile page could set in a request to this port.
 func (p *Proxy) handle(w http.ResponseWriter, r *http.Request) {
 	const maxHost = 253
 	host := strings.TrimSuffix(strings.ToLower(r.URL.Hostname()), ".")

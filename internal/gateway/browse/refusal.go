@@ -53,9 +53,10 @@ small { opacity: .7 }
 <p><small>This page comes from ark browse, on your own machine. The cause: {{.Cause}}.</small></p>
 `))
 
-// refuse answers a browser's request with a page that says why. A certificate warning would say nothing, and could be clicked through.
+// refuse answers a browser's request with a page that says why the site was refused. A certificate warning would
+// explain nothing, and could be clicked through.
 //
-// The page stands in the site's origin, and its cause may quote a stranger, so it may run and load nothing.
+// The page has the site's origin, and its cause may quote a stranger, so it is not allowed to run or load anything.
 func refuse(browser *tls.Conn, host string, cause error) {
 	const maxRequest = 1 << 20
 	defer browser.Close()

@@ -35,7 +35,8 @@ func relay(browser, site *end) {
 			site.CloseWrite()
 		}
 	})
-	// The end of a download is passed on only if the site has sent it under TLS, or one that was cut would seem whole.
+	// Close TLS cleanly towards the browser only if the site has done so. Otherwise a download that was cut off would
+	// seem complete.
 	if err := pass(browser, site); err != nil || site.under.hasEnded || browser.CloseWrite() != nil {
 		browser.under.Close()
 		site.under.Close()
@@ -65,8 +66,8 @@ type batching struct {
 	in         *bufio.Reader
 	beforeRead func() error  // if it is set, it is called before each read that could wait
 	patience   time.Duration // of each write; zero for no limit
-	// hasEnded says that a read has met the end of the stream. The library takes that for an orderly end of TLS if it falls between two
-	// records, but reads no further after a true one.
+	// hasEnded says that a read has met the end of the TCP stream. It tells a cut connection from a clean end of TLS.
+	// The library reports both alike if the cut falls between two records, but after a clean end it reads no further.
 	hasEnded bool
 
 	mu   sync.Mutex // TLS answers some messages from the goroutine that reads them

@@ -43,7 +43,8 @@ const (
 	user
 )
 
-// scriptStart has a length that is a multiple of 3, so that its encoding begins that of every script.
+// scriptStart begins every script. Its length is a multiple of 3, so its base64 is a prefix of every script's, by which
+// our own setting is recognised.
 const scriptStart = "/* ark browse */  "
 
 // Script returns the URL of a script that sends .ark to the proxy at addr, and all else directly. The script is in the URL itself. A
@@ -110,7 +111,8 @@ func Uninstall() ([]Profile, error) {
 	})
 }
 
-// change does nothing while any of the browsers runs, since it would write its old settings back when it ended.
+// change applies a change to each profile. It does nothing while any of the browsers runs, since a browser writes its
+// old settings back when it exits.
 func change(profiles []Profile, apply func(Profile) error) error {
 	for _, p := range profiles {
 		if _, err := exec.LookPath(certutil); err != nil {
@@ -139,7 +141,8 @@ func find() ([]Profile, error) {
 	return append(chromiumProfiles(home, config), firefoxProfiles(home, config)...), nil
 }
 
-// isRunning looks at the process too, since a lock outlasts a crash, and its id may have gone to another program.
+// isRunning reports whether a profile's browser is running. The lock file alone does not show that: it outlasts a
+// crash, and its process id may have gone to another program.
 func (p Profile) isRunning() bool {
 	holder, _ := os.Readlink(p.lock)
 	id := holder[strings.LastIndexAny(holder, "-+")+1:]

@@ -24,7 +24,8 @@ type chromiumProxy struct {
 }
 
 func chromiumProfiles(home, config string) (profiles []Profile) {
-	// Newer versions have their database in the second place, but take the first if it exists. So that is not made beside the second.
+	// Newer versions keep their database under XDG_DATA_HOME, but prefer ~/.pki/nssdb if that exists. So the latter
+	// must not be created when the former is in use.
 	store := filepath.Join(home, ".pki/nssdb")
 	if newer := filepath.Join(cmp.Or(os.Getenv("XDG_DATA_HOME"), filepath.Join(home, ".local/share")), "pki/nssdb"); !exists(store) && exists(newer) {
 		store = newer
@@ -90,7 +91,8 @@ func (c chromium) update(dir string, change func(map[string]json.RawMessage)) er
 	return rewrite(filepath.Join(dir, preferences), text)
 }
 
-// rewrite replaces a file, or the one that it is a link to, as those in a repository of settings are.
+// rewrite replaces a file's content. If the file is a symbolic link, as into a repository of settings, it replaces the
+// link's target.
 func rewrite(path string, text []byte) error {
 	return files.Update(path, text, 0o600, func([]byte) bool { return true })
 }

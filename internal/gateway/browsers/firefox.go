@@ -14,8 +14,9 @@ import (
 	"github.com/ark-registry/ark/internal/store/files"
 )
 
-// firefox keeps its settings in prefs.js, and copies those of user.js over them at each start. A proxy in user.js would thus turn off one
-// that the user sets later, such as Tor's. So a setting goes there too only if the user has fixed it there.
+// firefox keeps its settings in prefs.js, and copies those of user.js over them at each start. A proxy in user.js would
+// thus override one that the user sets later, such as Tor's. So a setting is written to user.js only if the user has it
+// there already.
 type firefox struct{}
 
 const (
@@ -146,7 +147,8 @@ func joined(lines []string, more string) []byte {
 	return []byte(text + more)
 }
 
-// restore leaves a setting that the user has changed since. It writes user.js last, since that has what a second try would need.
+// restore undoes set, but leaves a setting that the user has changed since. It writes user.js last, since a second try
+// after a failure needs what that file holds.
 func (f firefox) restore(dir string) error {
 	fixedLines, savedLines, err := f.read(dir)
 	if err != nil {

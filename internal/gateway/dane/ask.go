@@ -96,7 +96,7 @@ func (s *search) ask(name string, qtype uint16) (*reply, error) {
 	})
 }
 
-// read takes from a message the one link that begins at the name.
+// read takes from a message the records or the alias at the name that was asked, and ignores the rest of any chain.
 func (r *reply) read(m *dns.Msg) {
 	for _, section := range [][]dns.RR{m.Answer, m.Ns} {
 		for _, rr := range section {

@@ -21,7 +21,8 @@ import (
 	"github.com/ark-registry/ark/internal/gateway/zone"
 )
 
-// Owners choose the aliases, the name servers and the signatures, so without these bounds one visit could start any amount of work.
+// These bound the work for one visit. Owners choose the aliases, the name servers and the signatures, so without them
+// one visit could start any amount of work.
 const (
 	maxAliases   = 8   // in one chain
 	maxNames     = 16  // that are looked up in the registry
@@ -40,7 +41,8 @@ var (
 	errTooLong = errors.New("it takes too many steps to resolve, as aliases in a circle do")
 )
 
-// A Finder is safe for concurrent use. It remembers nothing, so a key that has been replaced is refused from then on.
+// A Finder finds sites and their pins. It caches nothing, so a key that has been replaced is refused from then on. It
+// is safe for concurrent use.
 type Finder struct {
 	// Records returns what a registered name serves, proven fresh. It reports a name with no owner by owned, and not by an error.
 	Records func(ctx context.Context, name string) (records zone.Records, owned bool, err error)
@@ -94,8 +96,8 @@ type search struct {
 	checks   atomic.Int32
 }
 
-// PinHost returns the name of the TLSA records for a port of a host. No label can stand before a wildcard, and the wildcard answers for
-// the names of ports too, so its pins stand at the wildcard itself.
+// PinHost returns the name of the TLSA records for a port of a host. For a wildcard that is the wildcard itself, since
+// no label can stand before one, and it answers for the names of ports too.
 func PinHost(host string, port uint16) string {
 	if strings.HasPrefix(host, "*.") {
 		return host
@@ -103,8 +105,8 @@ func PinHost(host string, port uint16) string {
 	return fmt.Sprintf("_%d._tcp.%s", port, host)
 }
 
-// pins returns a site without its addresses. An alias has its target's pins only if it is proven to have none of its own. RFC 7671 puts
-// the target's first, but then whoever runs or claims the target could overrule the owner.
+// pins returns a site's pins, without its addresses. An alias gets its target's pins only if it is proven to have none
+// of its own. RFC 7671 prefers the target's, but then whoever runs or claims the target could overrule the owner.
 func (s *search) pins(host string, port uint16) (*Site, error) {
 	site := new(Site)
 	for range maxAliases {
@@ -134,8 +136,8 @@ func (s *search) pins(host string, port uint16) (*Site, error) {
 	return nil, errTooLong
 }
 
-// proven follows aliases to a set of records, and proves each link. It returns none if their absence is proven, or if an alias leaves
-// .ark, where nothing can be.
+// proven follows aliases to a set of records, and proves each link. It returns no records if their absence is proven,
+// or if an alias leads out of .ark, where nothing can be proven.
 func (s *search) proven(name string, qtype uint16) ([]dns.RR, error) {
 	for range maxAliases {
 		r, err := s.ask(name, qtype)

@@ -21,7 +21,7 @@ var (
 	digests    = []uint8{dns.SHA256, dns.SHA384}
 )
 
-// prove returns nil if a reply's records, or its lack of them, are the owner's word.
+// prove returns nil if a reply's records, or its lack of them, are proven to come from the owner.
 func (s *search) prove(r *reply) error {
 	if r.cut == "" {
 		return nil
@@ -46,7 +46,8 @@ func (s *search) validate(r *reply) error {
 	if err != nil {
 		return err
 	}
-	// A wildcard's signature fits every name under it, even one that has records of its own. So the zone must show that this one has none.
+	// A wildcard's signature is valid for every name under it, even one that has records of its own. So the zone must
+	// also prove that this name has none.
 	if host := sig.Hdr.Name; isExpanded(sig) {
 		closer, _ := dns.PrevLabel(host, int(sig.Labels)+1)
 		shows := func(d denial) bool { return d.zone == signerOf(sig) && d.missing(host[closer:]) }
@@ -68,7 +69,8 @@ func isExpanded(sig *dns.RRSIG) bool {
 func (s *search) signature(r *reply, set []dns.RR) (*dns.RRSIG, error) {
 	h := set[0].Header()
 	return s.signatureBy(r, set, func(signer string) ([]*dns.DNSKEY, error) {
-		// A DS record is its parent's. So the signer of each lies higher than the last, and the chain ends.
+		// A DS record must be signed by its parent zone. Each signer in the chain then lies higher than the last, so
+		// the chain ends.
 		if !zone.Within(signer, r.cut) || !zone.Within(h.Name, signer) || r.qtype == dns.TypeDS && !zone.Within(zone.Parent(r.name), signer) {
 			return nil, fmt.Errorf("%s may not sign for %s", signer, plain(h.Name))
 		}

@@ -72,7 +72,8 @@ func publicKeyIn(file []byte) ([]byte, error) {
 	if c, err := x509.ParseCertificate(file); err == nil {
 		return c.RawSubjectPublicKeyInfo, nil
 	}
-	// The library passes over a damaged block, and the next one in a chain is the authority's. So each is decoded by itself.
+	// Decode each PEM block by itself. The library skips a damaged block, and the next one in a chain is the
+	// authority's, which would be pinned by mistake.
 	const begin = "-----BEGIN "
 	problem := errors.New("it has no certificate. Give the file that your web server uses, which has the line -----BEGIN CERTIFICATE-----")
 	for _, text := range strings.Split(string(file), begin)[1:] {

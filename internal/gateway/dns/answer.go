@@ -14,13 +14,13 @@ import (
 const (
 	maxCNAMEs = 8
 	maxName   = 255 // bytes in a message
-	// maxParsed bounds the names whose records are remembered. Each KiB of those counts as another, since 4 KiB of data can stand
-	// for 300 KiB.
+	// maxParsed bounds the names whose parsed records are cached. Each KiB of records counts as one more name, since 4
+	// KiB of data can expand to 300 KiB.
 	maxParsed = 1 << 13
 )
 
-// parse returns the records that q holds, unless its source cannot afford them. Other queries share them. They are found by a hash
-// of the data, so they are never out of date.
+// parse returns the parsed records of the name that q has looked up, unless its source cannot afford the parsing. The
+// records are cached by a hash of the data, so they are never out of date. Other queries share them.
 func (s *server) parse(q *query) (records zone.Records, afforded bool) {
 	h := q.holding
 	key := parseKey{h.name, q.basisOfAnswer()}
@@ -96,8 +96,8 @@ func (s *server) answer(q *query) (done bool) {
 	return true
 }
 
-// answerFrom answers with the records of source. If that is a wildcard they are signed as q.name's own, which needs no
-// proof that nothing closer exists.
+// answerFrom answers with the records of the host source. If that is a wildcard, they are signed as q.name's own, so
+// the reply needs no proof that no closer name exists.
 func (s *server) answerFrom(q *query, records zone.Records, source string) (done bool) {
 	types, rrtype := records.Types(source), q.qtype
 	if len(types) > 0 && (rrtype == dns.TypeANY || types[0] == dns.TypeCNAME) {
@@ -147,7 +147,8 @@ func (q *query) follow(target string) (done bool) {
 	return q.unfinished
 }
 
-// noSuchName denies missing, whose parent exists in records and has no wildcard, and so all that is under it.
+// noSuchName answers that the host missing does not exist, which also denies everything under it. Its parent must exist
+// in records, and have no wildcard.
 func (s *server) noSuchName(q *query, records zone.Records, missing string) {
 	q.reply.Rcode = dns.RcodeNameError
 	if q.deny(s.apex.soa); !q.wantsDNSSEC {

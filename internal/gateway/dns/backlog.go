@@ -3,9 +3,11 @@ package dns
 import "sync"
 
 const (
-	// maxUnreadInAll bounds what waits for all connections, since a thousand allowances add up to 256 MiB at each of three ports.
+	// maxUnreadInAll bounds the unread replies of all connections together. The limit for each is not enough, since a
+	// thousand connections could hold 256 MiB at each of three ports.
 	maxUnreadInAll = 64 << 20
-	// leastUnread is what a connection may have even then, so that a mob which reads nothing cannot keep ordinary replies from others.
+	// leastUnread is how much a connection may have unread even when maxUnreadInAll is reached. So a mob that reads
+	// nothing cannot keep ordinary replies from others.
 	leastUnread = 16 << 10
 )
 

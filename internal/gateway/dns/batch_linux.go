@@ -44,10 +44,10 @@ func transfer(call, fd uintptr, messages []mmsghdr) (n int, ready bool) {
 	}
 }
 
-// read waits for a datagram, and returns that and any others that have arrived.
+// read waits for a datagram, and returns it with any others that have arrived.
 func (s *socket) read(b *batch) []datagram {
 	for i := range b.datagrams {
-		if d := &b.datagrams[i]; i < b.n || b.messages[i].Name == nil { // The others are as they were described.
+		if d := &b.datagrams[i]; i < b.n || b.messages[i].Name == nil { // The other headers were not used last time, and need no resetting.
 			b.describe(i, d.packet[:cap(d.packet)], d.control[:cap(d.control)], unix.SizeofSockaddrInet6)
 		}
 	}
@@ -80,7 +80,8 @@ func (s *socket) write(b *batch) {
 		}
 		return true
 	}
-	// Write lets one goroutine at a time use a descriptor, which datagrams do not need. So it is called only to wait for room.
+	// RawConn.Write lets only one goroutine at a time use the descriptor, which datagrams do not need. So send
+	// directly, and call Write only to wait for room.
 	if s.raw.Control(func(fd uintptr) { send(fd) }); len(unsent) > 0 {
 		s.raw.Write(send)
 	}

@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	// A renewal writes two files, so they may not match for a moment. Only trouble that is still there after tendEvery is logged.
+	// tendEvery is how often Tend checks the certificate. A renewal writes two files, which may not match for a moment,
+	// so only a trouble that lasts until the next check is logged.
 	tendEvery = 5 * time.Second
 	// remindEvery is how often the log repeats a trouble.
 	remindEvery = 24 * time.Hour

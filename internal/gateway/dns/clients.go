@@ -7,11 +7,12 @@ import (
 	"slices"
 )
 
-// A gateway's clients have no limits. The machine's own programs are clients, but a proxy or a container's
-// port forwarder on the machine makes all of its callers look like those. So loopback counts only where nothing suggests such a relay.
-// A relay of UDP or TCP leaves no sign at all, so only the clients that are listed may use the gateway as a resolver.
+// A gateway's clients are the machines that it is run for, and they have no limits. Programs on the same machine count
+// as clients. But a local proxy, or a container's port forwarder, makes strangers seem to come from loopback. So
+// loopback counts only where nothing suggests such a proxy. One that forwards UDP or TCP leaves no sign at all, so only
+// the clients that are listed may use the gateway as a resolver.
 
-// isClient reports whether the gateway is run for a query's source.
+// isClient reports whether a query comes from one of the gateway's clients, which have no limits.
 func (s *server) isClient(from origin) bool {
 	return s.isListed(from.addr) || from.addr.IsLoopback() && !s.Proxied && !s.public[from.transport]
 }
@@ -30,7 +31,8 @@ func (s *server) notePublic(listener net.Listener, transports ...transport) {
 // proxiedCallers stands for all who come through a proxy on this machine. It is no client's address.
 var proxiedCallers = netip.IPv6Unspecified()
 
-// originOf returns the source of a query over HTTPS. The headers that a proxy adds can be forged, so they only ever take trust away.
+// originOf returns the source of a query over HTTPS. Anybody can forge the headers that a proxy adds, so they can make
+// a query less trusted but never more.
 func (s *server) originOf(r *http.Request) origin {
 	addr := addrOf(r.RemoteAddr)
 	isSet := func(header string) bool { return r.Header.Get(header) != "" }

@@ -19,7 +19,8 @@ const (
 // A cookieSecret makes and checks server cookies.
 type cookieSecret [sha256.Size]byte
 
-// cookieSecret is derived from the DNSSEC key, so cookies outlast a restart, and work at every gateway that has the key.
+// cookieSecret derives the secret for cookies from the DNSSEC key. So cookies outlast a restart, and work at every
+// gateway that has the key.
 func (k *Key) cookieSecret() cookieSecret {
 	return sha256.Sum256(append([]byte("ark/dns-cookie\x00"), k.secret...))
 }

@@ -14,8 +14,9 @@ import (
 	"github.com/ark-registry/ark/internal/gateway/zone"
 )
 
-// A denial is one record of a negative answer. Those about the apex are in nearly every such answer, and most such answers are never
-// repeated. So a denial is kept encoded, with its signature, and a reply only copies it. Queries share it, so none may change it.
+// A denial is one record of a negative answer, already encoded and signed. Most negative answers are never repeated,
+// but the records about the apex are in nearly all of them. So those are cached in this form, and a reply only copies
+// them. Queries share a denial, so none may change it.
 type denial struct {
 	header    dns.RR_Header
 	wire      []byte // uncompressed, which is also the form that is signed
@@ -70,10 +71,10 @@ func (s *server) appendDenials(packet []byte, q *query) []byte {
 	return packet
 }
 
-// Denials are NSEC3 records made to measure (RFC 7129, appendix B). Each spans one hash and no more, so a resolver cannot
-// use the proof about one name to deny another, of which the gateway has proven nothing.
+// Denials are NSEC3 records that are made for each query (RFC 7129, appendix B). Each spans just one hash. With a wider
+// span, a resolver could use it to deny other names, of which the gateway has proven nothing.
 
-// matching says that name exists, with just these types.
+// matching returns an NSEC3 record which says that name exists, with just these types.
 func matching(name string, types []uint16, ttl uint32) dns.RR {
 	unsignedCut := name != zone.Apex && slices.Contains(types, dns.TypeNS) && !slices.Contains(types, dns.TypeDS)
 	if len(types) > 0 && !unsignedCut {
@@ -84,7 +85,7 @@ func matching(name string, types []uint16, ttl uint32) dns.RR {
 	return nsec3(hash, neighbour(hash, +1), types, ttl)
 }
 
-// covering says that name does not exist.
+// covering returns an NSEC3 record which says that name does not exist.
 func covering(name string, ttl uint32) dns.RR {
 	hash := sha1.Sum(wireName(name))
 	return nsec3(neighbour(hash, -1), neighbour(hash, +1), nil, ttl)

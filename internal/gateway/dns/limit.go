@@ -9,27 +9,33 @@ import (
 	"github.com/miekg/dns"
 )
 
-// Anyone can send a query over UDP in a victim's name, and have the larger reply sent to the victim. So a source that has
-// not shown its address to be real gets only so many replies a second. Beyond that, half of its queries get nothing, and
-// half get a reply about as small as the query, which tells a real client to try again with a cookie or over TCP.
+// This file limits the rate of replies, in three ways.
 //
-// A source that has shown its address is sent no more than it asks for, but it could still take all the workers, and all the lookups
-// that the mirrors allow the gateway. So it has a budget too, which is far larger, and pays more for a query that costs more.
+// Anyone can send a query over UDP in a victim's name, and have the larger reply sent to the victim. So a source that
+// has not shown its address to be real, called unproven, gets only so many replies a second. Beyond that, half of its
+// queries get nothing. The other half get a reply about as small as the query, which tells a real client to try again
+// with a cookie or over TCP.
 //
-// Whoever forges addresses can pose as any number of networks. So all sources that have not shown their addresses also share one such
-// budget. When it is spent they are told to try again, and a real client then has its own.
+// A source that has shown its address cannot harm a victim, but it could still take all the workers, and all the
+// lookups that the mirrors allow the gateway. So it has a budget too, which is far larger, and pays more for a query
+// that costs more.
+//
+// Whoever forges addresses can pose as any number of networks. So all unproven sources also share one such larger
+// budget. When it is spent they are told to try again, and a real client then gets its own.
 
 const (
-	// provenFactor is how many times Config.RateLimit that budget is.
+	// provenFactor is how many times Config.RateLimit a source may have once it has shown its address to be real.
 	provenFactor = 250
-	// Each lookup after the first counts as another query, and so do so many bytes of an answer, and of data that had to be parsed.
-	// The worst 4 KiB take 6 ms to parse.
+	// replyBytes is how many bytes of an answer are charged as one more query, and parsedBytes how many bytes of data
+	// that had to be parsed. The worst 4 KiB take 6 ms to parse. Each lookup after the first is charged as a query too.
 	replyBytes, parsedBytes = 1024, 32
 	// historyCost is how many queries a wait for an included name's history counts as. One page of that can hold a megabyte.
 	historyCost = 250
-	// unprovenParsing is how much data may be parsed for a query whose source has no budget of its own to pay from.
+	// unprovenParsing is how many bytes of owners' data may be parsed for a query over UDP whose source address may be
+	// forged. All such queries share one budget, which a few costly ones would spend. A query that needs more is told
+	// to try again with a cookie or over TCP.
 	unprovenParsing = 1024
-	// unprovenAnswer is how many bytes of an owner's records, before compression, may be put in the answer to such a query.
+	// unprovenAnswer is the same limit for the bytes of an owner's records in the answer, before compression.
 	unprovenAnswer = 4096
 )
 
@@ -80,7 +86,7 @@ func (l *limiter) charge(addr netip.Addr, replies int) {
 	l.bucketOf(addr).paidUntil.Add(int64(replies) * int64(l.interval))
 }
 
-// overdrawn reports whether a network owes as much again as its burst.
+// overdrawn reports whether a network's debt has grown as large as its burst.
 func (l *limiter) overdrawn(addr netip.Addr, now time.Time) bool {
 	return time.Duration(l.bucketOf(addr).paidUntil.Load()) > now.Sub(l.began)+2*time.Second
 }
@@ -114,8 +120,8 @@ const (
 	unproven
 )
 
-// limit gives q's reply a cookie if it asked for one, and reports whether its source is within its budget. If not, it replaces the
-// reply. It is called before any lookup, so that a flood costs the registry nothing.
+// limit reports whether q's source is within its budget, and replaces the reply with a refusal if not. It also adds a
+// cookie if q asked for one. It is called before any lookup, so that a flood costs the registry nothing.
 func (s *server) limit(q *query) (within bool) {
 	now := q.arrived
 	switch {
@@ -157,8 +163,9 @@ func (q *query) turnAway() {
 	}
 }
 
-// affordAnswer turns q away if its source has run up a debt while the lookup was out. An answer is paid for once it is made, and
-// thousands of queries can be let in before the first of them is. If it returns false, the reply is complete.
+// affordAnswer turns q away if its source has run up a debt while the lookup was out. The check at arrival is not
+// enough: an answer is charged only once it is made, so thousands of queries can be let in before the first is. If it
+// returns false, the reply is complete.
 func (s *server) affordAnswer(q *query) bool {
 	if q.standing != ownClient && s.provenLimiter.overdrawn(q.payer(), time.Now()) {
 		q.turnAway()
@@ -167,7 +174,7 @@ func (s *server) affordAnswer(q *query) bool {
 	return true
 }
 
-// payer returns the address whose larger budget pays for q. That is the zero address for all that may be forged.
+// payer returns the address whose larger budget pays for q. All unproven sources share the zero address.
 func (q *query) payer() netip.Addr {
 	if q.standing == unproven {
 		return netip.Addr{}
@@ -206,8 +213,9 @@ func (s *server) affordHistory(q *query) bool {
 	return afforded
 }
 
-// affordRecords is asked before an owner's records are copied, signed and encoded. A few queries for large ones would spend the budget
-// that all unproven sources share, so those must show their addresses first. If it returns false, the reply is complete.
+// affordRecords is called before an owner's records are copied, signed and encoded. It turns an unproven source away if
+// they are large, because a few such queries would spend the budget that all those sources share. If it returns false,
+// the reply is complete.
 func (q *query) affordRecords(records []dns.RR) bool {
 	if q.standing != unproven {
 		return true

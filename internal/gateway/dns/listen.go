@@ -18,12 +18,14 @@ import (
 const (
 	// tcpPatience is how long a connection may take over one message, either way, or stay idle.
 	tcpPatience = 10 * time.Second
-	// A connection may have as many queries in hand as its allowance has room for the replies of, if each is as large as a datagram, or
-	// as its largest so far. It may always have leastPipelined.
+	// leastPipelined is how many queries a connection may always have open. It may have more if its allowance of unread
+	// bytes has room for their replies, taking each to be as large as a datagram or as its largest reply so far.
 	leastPipelined = 32
-	// maxUnread is a stranger's allowance. It is cut off if more than that waits for it, since the replies in hand could take 13 MiB.
+	// maxUnread is a stranger's allowance of unread bytes. Its connection is closed if more than that waits for it,
+	// since the replies to its open queries could take 13 MiB.
 	maxUnread = 256 << 10
-	// clientsAllowance is for 4,096 queries: 30,000 a second, with the operators a world apart.
+	// clientsAllowance is the allowance of a client's connection. It has room for 4,096 queries, which gives 30,000 a
+	// second even if the operators are on the other side of the world.
 	clientsAllowance = 4096 * maxUDP
 )
 
@@ -73,7 +75,7 @@ type pipeline struct {
 	broken    bool
 }
 
-// change calls edit under the lock, and wakes those who wait.
+// change calls edit under the lock, and wakes the goroutines that wait on the pipeline.
 func (p *pipeline) change(edit func()) {
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -5,15 +5,15 @@ import (
 	"sync"
 )
 
-// A memo remembers values up to a bounded weight. It is split into parts with a lock each, because with one lock the workers
-// mostly waited for each other.
+// A memo is a cache whose values have a bounded total weight. It is split into parts with a lock each, because with one
+// lock the workers would mostly wait for each other.
 type memo[K comparable, V any] struct {
 	seed  maphash.Seed
 	half  int // of what one part may hold
 	parts []part[K, V]
 }
 
-// A part forgets its older half when the newer is full.
+// A part is one of a memo's independent caches. It keeps two halves, and drops the older when the newer is full.
 type part[K comparable, V any] struct {
 	sync.Mutex
 	newer, older map[K]V

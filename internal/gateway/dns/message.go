@@ -72,7 +72,8 @@ type query struct {
 	// unfinished is set when the rest of the answer lies with another server.
 	unfinished bool
 	complete   bool // the reply has only to be sent
-	// What the registry said last, of the name and of one that it includes. If err is nil, that is proven.
+	// holding and manager are the latest lookups of the name, and of the name that it includes. They are proven unless
+	// err is set.
 	holding, manager holding
 	included         []byte // the manager's data, if the line that includes it is in force
 	targets          targets
@@ -86,7 +87,7 @@ type query struct {
 	memorable bool       // its answer may be remembered, under key and with basis
 	key       storeKey
 	basis     record.Digest
-	firstHeld string // the registered name whose data the basis stands for
+	firstHeld string // the registered name from whose data basis was computed
 }
 
 // isQuery reports whether a packet deserves any reply. Replying to a reply could start a loop.

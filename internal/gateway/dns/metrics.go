@@ -67,8 +67,9 @@ func (m *metrics) counterOf(q *query) prometheus.Counter {
 	return m.queries.WithLabelValues(string(q.from.transport), outcome)
 }
 
-// Probe returns nil as soon as a lookup in any of the registry's shards is proven fresh, which takes a quorum. A shard that is down is so
-// for every gateway, and a load balancer that withdrew them all for it would cut off the names of the other shards too.
+// Probe is the gateway's health check. It returns nil as soon as a lookup in any one shard is proven fresh, which takes
+// a quorum. One shard is enough, because a shard that is down is down for every gateway. A load balancer would
+// otherwise withdraw them all, and cut off the other shards' names too.
 func Probe(ctx context.Context, registry Registry, shards int, timeout time.Duration) error {
 	outcomes := make(chan error, shards)
 	for shard := range shards {

@@ -51,14 +51,15 @@ func (q *query) encode(buf []byte) ([]byte, error) {
 	if q.hasOPT {
 		shared.Rcode &= 0xf // The rest goes in the OPT record.
 	}
-	if q.memorable && q.hasCapitals { // No record's name may be compressed to a part of the question that the next query has in another case.
+	if q.memorable && q.hasCapitals { // Compression must not point into the question here, since the next query that gets this answer may spell it in another case.
 		shared.Question = slices.Clone(shared.Question)
 		shared.Question[0].Name = strings.ToUpper(shared.Question[0].Name)
 	}
 	return shared.PackBuffer(buf[:cap(buf)])
 }
 
-// address gives an encoded reply what is q's own: its id, the case of its question, and its OPT record.
+// address fills in the parts of an encoded reply that belong to q alone: its id, the case of its question, and its OPT
+// record.
 func (q *query) address(packet []byte) []byte {
 	binary.BigEndian.PutUint16(packet, q.reply.Id)
 	if q.hasCapitals {

@@ -10,22 +10,23 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// Most queries repeat an earlier one, and their lookups show the same data. So the gateway remembers answers as they were encoded. It uses
-// one only if the query's own lookup proves the very data that it was made from, so nothing ever has to be taken back.
+// Most queries repeat an earlier one, and their lookups show the same data. So the gateway remembers encoded answers,
+// each with its basis: a digest of the data that it was made from. A remembered answer is used only if the query's own
+// lookup proves the same basis, so none ever has to be invalidated.
 
-// maxRemembered bounds the bytes of those answers. That is a million or two.
+// maxRemembered bounds the bytes of the remembered answers. It has room for one or two million.
 const maxRemembered = 384 << 20
 
-// A remembered is an answer: its basis, the term of the signature that is the first to be renewed, and the reply without its OPT record.
-// The reply's id, and the case of its question, are for each query to fill in.
+// A remembered is a cached answer. It holds the basis, the term of the signature that expires first, and the reply
+// without its OPT record. Each query fills in the reply's id and the case of its question.
 type remembered []byte
 
 func (r remembered) basis() record.Digest { return record.Digest(r) }
 func (r remembered) term() term           { return term(binary.BigEndian.Uint32(r[sha256.Size:])) }
 func (r remembered) message() []byte      { return r[sha256.Size+4:] }
 
-// basisOfAnswer stands for the data that q holds. It is the record's digest if the record alone decides the answer. With an $INCLUDE line
-// it does not, even while that line is not in force.
+// basisOfAnswer returns the digest of the data from which q is answered. If the record alone decides the answer, that
+// is the record's own digest. It never does if it has an $INCLUDE line, even one that is not in force.
 func (q *query) basisOfAnswer() record.Digest {
 	if r := q.holding.record; r != nil && !r.Digest().IsZero() && q.manager.name == "" {
 		return r.Digest()
@@ -35,7 +36,7 @@ func (q *query) basisOfAnswer() record.Digest {
 	return sha256.Sum256(append(text, q.included...))
 }
 
-// answerKey stands for the question.
+// answerKey returns the key under which the answer to q's question is remembered.
 func (q *query) answerKey() storeKey {
 	text := binary.BigEndian.AppendUint16(make([]byte, 0, 128), q.qtype)
 	for _, flag := range []bool{q.wantsDNSSEC, q.wantsAD, q.hasCapitals, q.reply.RecursionDesired, q.reply.RecursionAvailable, q.reply.CheckingDisabled} {
@@ -46,22 +47,24 @@ func (q *query) answerKey() storeKey {
 	return sha256.Sum256(append(text, q.name...))
 }
 
-// findKnown is called each time that q is taken up. It leaves in q.known an earlier answer whose signatures may still be used, or nil.
+// findKnown sets q.known to a remembered answer whose signatures may still be used, or to nil. It is called each time
+// that a worker takes q up.
 func (s *server) findKnown(q *query) {
 	if q.key == (storeKey{}) {
 		q.key = q.answerKey()
 		q.known = s.answers.get(&q.key)
 	}
 	if q.known != nil && q.known.term() != 0 && !q.known.term().includes(time.Now()) {
-		if q.known = nil; q.holding.unread { // The term has ended during the lookup, and a new answer needs the record.
+		if q.known = nil; q.holding.unread { // The signatures expired during the lookup, so the record must be read after all.
 			q.holding = holding{}
 		}
 	}
 }
 
-// recall is called each time that q holds what is proven about q.name. It reports whether that has completed the reply. Otherwise it
-// notes whether the answer may be remembered, which it may not be once a CNAME has led out of the data that its key stands for. Names
-// that have no owner are not remembered either, since few are asked for twice.
+// recall completes the reply from a remembered answer if it can, and reports whether it has. It is called after each
+// lookup of q.name. Otherwise it notes whether the new answer may be remembered. That is not so once a CNAME has led to
+// another name's data, which the basis does not cover. Nor is it for a name with no owner, since few of those are asked
+// for twice.
 func (s *server) recall(q *query) bool {
 	if len(q.passed) > 0 || !q.holding.owned {
 		q.memorable = q.memorable && q.holding.name == q.firstHeld
@@ -79,7 +82,7 @@ func (s *server) recall(q *query) bool {
 	return true
 }
 
-// remember keeps q's answer, unless it is so large that a source must pay for it, or be refused it, each time.
+// remember caches q's answer. It skips a large one, since a source must be charged for that, or refused it, each time.
 func (s *server) remember(q *query, message []byte) {
 	if !q.memorable || q.made >= replyBytes {
 		return

@@ -70,7 +70,7 @@ func (s *server) askSelf(ctx context.Context, m *dns.Msg) (*dns.Msg, error) {
 	return reply, nil
 }
 
-// exchange is accept for a caller that can wait.
+// exchange is like accept, but waits for the reply and returns it.
 func (s *server) exchange(ctx context.Context, packet []byte, from origin) ([]byte, error) {
 	replies := make(chan []byte, 1)
 	s.accept(packet, from, func(reply []byte) { replies <- reply })

@@ -57,8 +57,9 @@ type requestParts struct {
 	options   []byte
 }
 
-// split finds the parts of a request, and reports whether that is whole. It only measures any other record, such as a transfer's
-// SOA. Msg.Unpack would decode that, at a cost that the sender chooses, and would forgive a message that ends early.
+// split finds the parts of a request, and reports whether it is well formed. It skips any record but the question and
+// OPT, such as a transfer's SOA. Msg.Unpack is not used, because it would decode those, at a cost that the sender
+// chooses, and would accept a message that ends early.
 func split(packet []byte) (parts requestParts, wellFormed bool) {
 	number := func(at int) uint16 { return binary.BigEndian.Uint16(packet[at:]) }
 	questions, answers, authorities, additional := number(4), number(6), number(8), number(10)

@@ -8,8 +8,9 @@ import (
 	"sync"
 )
 
-// A store is a memo for millions of short strings of bytes, which are found by a hash of what they were made from. With so many, a map
-// misses the processor's cache five times to find one, and the collector has to trace them all. Here it is two misses, and no pointers.
+// A store is a cache for millions of short byte strings, each found by a hash of what it was made from. With so many, a
+// Go map misses the processor's cache five times for each lookup, and the garbage collector has to trace every entry. A
+// store takes two misses, and holds no pointers.
 type store struct {
 	seed  maphash.Seed
 	half  int // of the bytes that one part may hold
@@ -22,7 +23,8 @@ type storePart struct {
 	newer, older generation
 }
 
-// A generation is only ever added to, so its values can be read after the lock has been released.
+// A generation is one half of a storePart's entries. It is only ever appended to, so its values can be read after the
+// lock has been released.
 type generation struct {
 	data    []byte // entries, each of a key, the length of its value in two bytes, and the value
 	index   []slot // with open addressing; its length is a power of two, and it is never full
@@ -43,7 +45,8 @@ func newStore(bytes int) store {
 	return store{maphash.MakeSeed(), bytes / parts / 2, make([]storePart, parts)}
 }
 
-// lock hashes the key again, with a secret seed, or a sender could search for keys that all want one slot.
+// lock locks the part that holds a key. It hashes the key again with a secret seed, or a sender could search for keys
+// that all fall into one slot.
 func (s *store) lock(key *storeKey) (_ *storePart, hash uint32) {
 	both := maphash.Bytes(s.seed, key[:])
 	p := &s.parts[uint32(both>>32)%uint32(len(s.parts))]
@@ -92,7 +95,8 @@ func (g *generation) get(key *storeKey, hash uint32) []byte {
 	return g.data[at:end:end]
 }
 
-// find returns a key's slot, or else the free one in which it belongs. A nil key is known to have none.
+// find returns the slot that holds a key, or else the free slot in which it belongs. Pass a nil key for one that is
+// known to be absent.
 func (g *generation) find(key *storeKey, hash uint32) *slot {
 	for at := hash; ; at++ {
 		s := &g.index[at&uint32(len(g.index)-1)]

@@ -11,7 +11,7 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// targets is what a query has learnt of the other names that have the servers of a delegation.
+// targets holds a query's lookups of the other .ark names in which a delegation's name servers lie.
 type targets struct {
 	wanted  string  // the one to look up next, or ""
 	holding holding // of the last that was looked up
@@ -20,8 +20,8 @@ type targets struct {
 
 var errNotLookedUp = errors.New("it has yet to be looked up")
 
-// withoutLapsed returns the records less the lapsed servers of the delegation that q.name lies in. If it returns false, holdTarget
-// has a name to look up first.
+// withoutLapsed returns the records without those name servers of q.name's delegation whose own names have since been
+// released or changed hands. If it returns false, holdTarget must first look one of those names up.
 func (q *query) withoutLapsed(records zone.Records) (_ zone.Records, known bool) {
 	var hosts []string
 	for _, ns := range records.Set(records.Cut(q.name), dns.TypeNS) {
@@ -32,7 +32,7 @@ func (q *query) withoutLapsed(records zone.Records) (_ zone.Records, known bool)
 	if len(hosts) == 0 || q.holding.record == nil {
 		return records, true
 	}
-	q.memorable = false // The answer rests on more than the data that it would be remembered by.
+	q.memorable = false // The answer depends on other names' data, which its basis would not cover.
 	var manager *record.Record
 	if q.included != nil {
 		manager = q.manager.record
@@ -51,7 +51,8 @@ func (q *query) withoutLapsed(records zone.Records) (_ zone.Records, known bool)
 	return records.WithoutServers(lapsed), err == nil
 }
 
-// holdTarget looks up the name that withoutLapsed has asked for, if any. If it returns false, q is no longer the caller's.
+// holdTarget looks up the name that withoutLapsed has asked for, if any. If it returns false, q is waiting and the
+// caller must no longer touch it.
 func (s *server) holdTarget(q *query) bool {
 	t := &q.targets
 	if t.wanted == "" {

@@ -17,8 +17,9 @@ import (
 const (
 	// batchSize is how many datagrams one system call reads or writes at most.
 	batchSize = 64
-	// maxBehind is how many queries may wait for each worker, before the readers of datagrams stop to help. Reading a query costs much less
-	// than answering it, so an overloaded gateway would otherwise take in a second's worth, and answer them all that late.
+	// maxBehind is how many queries may wait for each worker before the goroutines that read datagrams stop reading and
+	// help. Reading a query costs much less than answering it, so an overloaded gateway would otherwise take in a
+	// second's worth, and answer them all a second late.
 	maxBehind = 4096
 
 	// On Windows and macOS a reply's source address cannot be chosen.
@@ -35,7 +36,8 @@ func newSocket(conn *net.UDPConn) *socket {
 	conn.SetReadBuffer(8 << 20)
 	conn.SetWriteBuffer(8 << 20)
 	if choosesSource && conn.LocalAddr().(*net.UDPAddr).IP.IsUnspecified() {
-		// A reply must come from the address that was asked. One of these fails if the socket has only the other family.
+		// Ask to be told each query's destination, since the reply must come from that address. One of the two calls
+		// fails if the socket has only the other family.
 		ipv4.NewPacketConn(conn).SetControlMessage(ipv4.FlagDst, true)
 		ipv6.NewPacketConn(conn).SetControlMessage(ipv6.FlagDst, true)
 	}
@@ -110,10 +112,11 @@ func (o *outbox) flush() {
 	o.n = 0
 }
 
-// spareQueries are blank. A query would otherwise be most of what an answer allocates.
+// spareQueries is a pool of blank queries. Without it, the query would be most of what an answer allocates.
 var spareQueries = sync.Pool{New: func() any { return new(query) }}
 
-// readUDP runs once for each core. The readers take turns at the socket, and each takes its own batch as far as the lookups.
+// readUDP runs once for each core. The readers take turns at the socket, and each works on the queries of its own batch
+// until they need a lookup.
 func (s *server) readUDP(ctx context.Context) {
 	in, out := newInbox(), s.newOutbox()
 	var control, source []byte

@@ -17,8 +17,9 @@ func (x *Index) HasIncrement(ctx context.Context, from, to Snapshot) (bool, erro
 	return !redirects && err == nil, err
 }
 
-// knows reports whether the Index can tell what every name includes in a snapshot. Another primary may have seen an $INCLUDE line while it
-// lagged in the manager's shard, at a page from before the manager's timeline begins.
+// knows reports whether the Index can tell what every name includes in a snapshot. It may not for a snapshot that
+// another primary made. That one may have seen an $INCLUDE line while it lagged in the included name's shard, at a page
+// before this Index's timeline of that name begins.
 func (x *Index) knows(s Snapshot) bool {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
@@ -35,8 +36,9 @@ func (x *Index) knows(s Snapshot) bool {
 	return x.knowsTenures(s)
 }
 
-// redirectsRemovedHost reports whether an increment adds a DNAME above a host that it removes. A Knot that signs the zone checks it while
-// its own signatures still stand at that host. It then refuses this and every later increment, and never asks for the whole zone.
+// redirectsRemovedHost reports whether an increment adds a DNAME above a host that it removes. Such an increment must
+// not be sent. A Knot server that signs the zone checks it while its own signatures are still at that host. It then
+// refuses this and every later increment, and never asks for the whole zone.
 func (x *Index) redirectsRemovedHost(ctx context.Context, from, to Snapshot) (found bool, _ error) {
 	redirected := map[string]bool{}
 	err := Added(ctx, x, from, to, func(records zone.Records) error {

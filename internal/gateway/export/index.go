@@ -32,8 +32,8 @@ type Shard interface {
 	Pages() uint64
 }
 
-// An Index knows who includes what, at every page that it has read. Extend is for one goroutine, and the rest is safe beside it. An Index
-// is of no more use once a shard has given up pages.
+// An Index records which names include which, as of every page that it has read. Only one goroutine may call Extend,
+// and the other methods are safe to call meanwhile. An Index must be discarded once a shard has given up pages.
 type Index struct {
 	shards    []Shard
 	histories *zone.Histories
@@ -52,9 +52,9 @@ type timeline struct {
 	shard      int
 	steps      []step
 	knownFrom  uint64                 // with fewer pages than this in its shard, the name may have had an earlier version than its first step's
-	includers  map[*timeline]bool     // all that have ever included the name
-	dependants map[*timeline]bool     // all that have ever been tied to it
-	pinned     map[record.Tenure]bool // the tenures that they were tied to
+	includers  map[*timeline]bool     // all the names that have ever included this one
+	dependants map[*timeline]bool     // all the names that have ever had a name server in this one
+	pinned     map[record.Tenure]bool // this name's tenures to which those name servers were pinned
 }
 
 type step struct {
@@ -102,7 +102,8 @@ func (x *Index) record(name string, version uint64) (*record.Record, error) {
 
 // Extend reads each shard's log up to so many pages. The shards must not advance meanwhile. After an error the Index is of no more use.
 func (x *Index) Extend(ctx context.Context, pages []uint64) error {
-	// A name may be included from a later page than its own, or from another shard. So one pass finds the names, and a second their versions.
+	// Two passes are needed. A name may be included from a later page than its own, or from another shard. So the first
+	// pass finds the names, and the second their versions.
 	var fresh []*timeline
 	timelineOf := func(name string) *timeline {
 		if x.timelines[name] == nil {
@@ -111,7 +112,7 @@ func (x *Index) Extend(ctx context.Context, pages []uint64) error {
 		}
 		return x.timelines[name]
 	}
-	mayRefer := func(encoded []byte) bool { return zonetext.MayName(encoded, 2) } // The first is in the record's own name.
+	mayRefer := func(encoded []byte) bool { return zonetext.MayName(encoded, 2) } // The first ".ark" is in the record's own name.
 	err := x.scan(ctx, pages, mayRefer, func(s sighting) {
 		for _, tie := range s.ties {
 			target := timelineOf(tie.Target)
@@ -157,7 +158,8 @@ type sighting struct {
 	ties           []zonetext.Tie
 }
 
-// scan gives note, in order and under the lock, the wanted records of the pages that have not been read yet.
+// scan reads the pages that the Index has not read yet, and calls note for each wanted record, in order and under the
+// lock.
 func (x *Index) scan(ctx context.Context, pages []uint64, wanted func(encoded []byte) bool, note func(sighting)) error {
 	return inOrder(ctx, places(x.pages, pages, forwards), func(at place) (found []sighting, _ error) {
 		records, err := x.shards[at.shard].Select(at.page, wanted)
@@ -238,12 +240,14 @@ type Snapshot struct {
 	Held map[string]uint64
 }
 
-// lent returns the version of a name that its includers are given. The caller has the lock.
+// lent returns the version of a name that its includers are given in a snapshot, which is an older one while the Pacer
+// holds it back. The caller has the lock.
 func (t *timeline) lent(s Snapshot) uint64 {
 	return min(t.at(s.Pages).version, cmp.Or(s.Held[t.name], math.MaxUint64))
 }
 
-// given is lent for an includer whose line names a version. One that is held may be from before that, and so another manager's.
+// given is like lent, for an includer whose $INCLUDE line names the version since. It never returns an older version
+// than that, since a held version from before it may have had another owner.
 func (t *timeline) given(s Snapshot, since uint64) uint64 {
 	if since > t.at(s.Pages).version {
 		return 0
@@ -278,7 +282,7 @@ func (x *Index) includedBy(ctx context.Context, r *record.Record, s Snapshot) (*
 	return included, nil
 }
 
-// A ripple is a change of an included name between two snapshots.
+// A ripple is a change of an included name between two snapshots, with the other names whose records it alters.
 type ripple struct {
 	name    string
 	reaches []versioned // the names that include it, and have not changed themselves

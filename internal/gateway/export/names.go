@@ -121,7 +121,8 @@ func walk[T any](ctx context.Context, x *Index, from, to Snapshot, d direction, 
 	}
 	err := inOrder(ctx, batches, func(batch []*record.Record) (rendered T, _ error) {
 		for _, r := range batch {
-			// A name can take many milliseconds, and a server that stops may have hundreds of batches in hand.
+			// Check ctx for each name. One can take many milliseconds, and a server that is stopping may have hundreds
+			// of batches left.
 			n, err := x.name(ctx, r, at)
 			if err := cmp.Or(err, ctx.Err()); err != nil {
 				return rendered, err
@@ -133,7 +134,7 @@ func walk[T any](ctx context.Context, x *Index, from, to Snapshot, d direction, 
 	return cmp.Or(err, unread)
 }
 
-// weight is at least the length of the texts that a record stands for.
+// weight returns an upper bound on the length of the texts from which a record's DNS records come.
 func weight(r *record.Record) int {
 	if _, includes := zone.IncludeOf(r.Name, r.Data); includes {
 		return len(r.Data) + record.MaxData

@@ -11,8 +11,9 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// readAhead holds a token for each input that a call of inOrder has taken on beside its first. All calls share it, since a slow reader
-// keeps the results in memory, and there may be hundreds of those. It has enough for both stages of two walks to use every core.
+// readAhead bounds the inputs that calls of inOrder work on ahead of their readers, with a token for each but a call's
+// first. The results wait in memory for a slow reader, and there may be hundreds of slow readers, so all calls share
+// it. It has enough for both stages of two walks to use every core.
 var readAhead = make(chan struct{}, 4*runtime.GOMAXPROCS(0))
 
 // A job is one input's result, and where its token is to be given back.

@@ -21,10 +21,10 @@ const (
 	sampled = 16
 )
 
-// A Pacer keeps one included name from filling every increment. A write of 4 KiB can change a hundred records in each of a million names,
-// and every other owner's change would wait behind those. So a name's first change goes out at once, and its next waits in proportion.
-// Names that wait at the same time share one pace, or a manager could spread its customers over many.
-// The zero Pacer is ready for use, by one goroutine.
+// A Pacer keeps one included name from filling every increment. A write of 4 KiB can change a hundred records in each
+// of a million names that include it, and every other owner's change would wait behind those. So a name's first change
+// goes out at once, and its next one waits in proportion to the first's size. Names that wait at the same time share
+// one pace, or a manager could spread its customers over many names. The zero Pacer is ready for use, by one goroutine.
 type Pacer struct {
 	waits map[string]wait // of each name that has to wait
 }
@@ -34,8 +34,8 @@ type wait struct {
 	due  time.Time
 }
 
-// shares returns, by cost, how long a change takes to pay for if all the names that wait pay at an equal rate. So a small change is not
-// held for the whole of a large one's time.
+// shares returns how long a change of each cost must wait, if all the waiting names share the pace equally. So a small
+// change is not held for as long as a large one.
 func (p *Pacer) shares() map[int]time.Duration {
 	var costs []int
 	for _, w := range p.waits {
@@ -67,8 +67,9 @@ func (p *Pacer) Next(x *Index, last Snapshot, pages []uint64, now time.Time) Sna
 	return next
 }
 
-// holdsOthersUp reports whether the next snapshot's hold would keep other names' writes back too. A snapshot with a hold takes the serial
-// before that of its pages. If it is one page after a snapshot with none, that serial is taken, and it cannot be published.
+// holdsOthersUp reports whether holding a name back in the next snapshot would delay other names' writes too. A
+// snapshot with a hold takes the serial just below that of its pages. If it is only one page after a snapshot with no
+// hold, that serial is taken, so it could not be published at all.
 func (x *Index) holdsOthersUp(last, next Snapshot) bool {
 	if len(last.Held) > 0 || len(next.Held) == 0 {
 		return false

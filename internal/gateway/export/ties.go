@@ -6,7 +6,7 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// tenure returns the one that a name server's name is held under in a snapshot.
+// tenure returns the tenure that the name target, in which a name server lies, has in a snapshot.
 func (x *Index) tenure(target string, s Snapshot) (record.Tenure, error) {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
@@ -34,7 +34,8 @@ func (x *Index) reached(from, to Snapshot) (reached []versioned) {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
 	for _, target := range x.targets {
-		// A stranger's tenures alter nothing, so claiming and releasing a name over and over costs the primary no work.
+		// Only a tenure that some name is pinned to matters. So a stranger who claims and releases this name over and
+		// over costs the primary no work.
 		was, is := target.at(from.Pages).tenure, target.at(to.Pages).tenure
 		if was == is || !target.pinned[was] && !target.pinned[is] {
 			continue

@@ -27,8 +27,8 @@ import (
 //go:embed openapi.yaml
 var description []byte
 
-// How long a read waits for the registry, and how long a write does. A connection has one request in hand at a time, so the
-// gate's fair share of connections bounds those too.
+// patience is how long a read waits for the registry, and writePatience how long a write does. A connection has one
+// request open at a time, so the gate's limit on connections also bounds the requests that wait.
 const patience, writePatience = 5 * time.Second, front.WriteLife
 
 type api struct {
@@ -89,7 +89,7 @@ func New(c *client.Client, seat *relay.Seat) http.Handler {
 	mux.Handle("/rdap/", public)
 	mux.Handle("/", web.Handler())
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !utf8.ValidString(r.URL.Path) { // a file server would call that its own fault
+		if !utf8.ValidString(r.URL.Path) { // Checked here, since the file server would answer such a path with a server error.
 			fail(w, r, badRequest("the path is not UTF-8"))
 			return
 		}
@@ -97,7 +97,8 @@ func New(c *client.Client, seat *relay.Seat) http.Handler {
 	})
 }
 
-// publicAPI lets any origin call next, which is safe where there are no cookies, and bounds how long a request may wait.
+// publicAPI lets pages of any origin call next, which is safe as the API uses no cookies. It also bounds how long a
+// request may wait.
 func (a *api) publicAPI(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		allowAnyOrigin(w)
@@ -167,7 +168,8 @@ func badRequest(format string, args ...any) error {
 	return problem{http.StatusBadRequest, fmt.Sprintf(format, args...)}
 }
 
-// fail reports err. Any that is not a problem means that the registry could not be reached, or proved nothing.
+// fail sends err to the caller. An error that is not a problem means that the registry could not be reached, or gave no
+// valid proof.
 func fail(w http.ResponseWriter, r *http.Request, err error) {
 	p := problem{http.StatusServiceUnavailable, err.Error()}
 	errors.As(err, &p)

@@ -16,11 +16,12 @@ import (
 const (
 	// maxBatches is how many batches are looked up at once. Their names must leave the mirror's client room for single lookups.
 	maxBatches = 16
-	// batchedPerSecond is how many names all callers' batches may have together. It is a quarter of what an operator allows an unknown
-	// mirror by default, since a dozen addresses could otherwise spend all of that, and leave none for single lookups.
+	// batchedPerSecond is how many names a second all callers' batches may look up together. It is a quarter of what an
+	// operator allows an unknown mirror by default. Without it, a dozen addresses could spend that whole allowance, and
+	// leave none for single lookups.
 	batchedPerSecond = 25_000
-	// namesPerRequest is how many names of a batch cost one of a source's Requests. They share their signatures, so each takes only a
-	// read and some hashes.
+	// namesPerRequest is how many names of a batch are charged as one of a source's Requests. The names share their
+	// signatures, so each takes only a read and some hashes.
 	namesPerRequest = 2
 )
 
@@ -28,7 +29,7 @@ const (
 type batch struct {
 	names    []string // canonical
 	distinct []record.NameHash
-	places   map[record.NameHash]int // where each is first among names
+	places   map[record.NameHash]int // the index of each name's first occurrence in names
 }
 
 func readBatch(r *http.Request) (*batch, error) {
@@ -61,8 +62,9 @@ func readBatch(r *http.Request) (*batch, error) {
 	return b, nil
 }
 
-// lookupBatch serves a reply that can be thousands of times the size of its request. So the proofs are counted in the server's buffers
-// before the batch gives up its place, and the reply is encoded only as fast as the caller reads it.
+// lookupBatch looks many names up in one request. The reply can be thousands of times the size of the request, so a
+// caller that does not read could fill the memory. Therefore the proofs are counted in the server's buffers before the
+// batch leaves its queue, and the reply is encoded only as fast as the caller reads it.
 func (a *api) lookupBatch(w http.ResponseWriter, r *http.Request) error {
 	known, rosterErr := rosterKnown(r)
 	nonce, nonceErr := nonceIn(r.URL.Query())

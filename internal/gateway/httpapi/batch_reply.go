@@ -15,7 +15,9 @@ type resultView struct {
 	Record *recordView `json:"record,omitempty"`
 }
 
-// A proofView names its ask by places in the caller's list, so that the caller builds the ask from nothing but its own nonce and names.
+// A proofView is the JSON form of one proof in the reply to a batch. To verify it, the caller must rebuild the ask that
+// it answers. Asked gives that ask's names as indexes into the caller's own list. So the caller uses only its own nonce
+// and names, and a lying mirror cannot substitute others.
 type proofView struct {
 	Asked      []int  `json:"asked"`
 	Checkpoint []byte `json:"checkpoint"`

@@ -8,7 +8,7 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// maxFeedShards is how many shards' stretches of the feed are fetched at once. Each has about a megabyte.
+// maxFeedShards is how many pages of the feed of changes are fetched from shards at once. Each has about a megabyte.
 const maxFeedShards = 32
 
 type changesView struct {

@@ -9,35 +9,40 @@ import (
 	"github.com/ark-registry/ark/internal/net/admit"
 )
 
-// What a caller pays, in its source's Requests. One of those stands for some 50 µs of the processor, or 2 KiB on a link.
-// docs/operator-protocol.md#charges holds each price against the most that it can buy.
+// These are the prices that a caller pays, in its source's Requests. One Request stands for some 50 µs of the
+// processor, or 2 KiB on a link. docs/operator-protocol.md#charges compares each price with the most work that it can
+// buy.
 const (
-	// requestCost is for any request. Most are a lookup with an ask of its own.
+	// requestCost is charged for every request. It covers a lookup with an ask of its own, which most requests are.
 	requestCost = 10
-	// replyBytes is how much of a reply costs one more.
+	// replyBytes is how many bytes of a reply cost one more Request.
 	replyBytes = 2 << 10
-	// parsedBytes is how much of a name's data costs one more, each time that it is parsed. The worst 4 KiB take 6 ms.
+	// parsedBytes is how many bytes of a name's data cost one more Request, each time that they are parsed. The worst 4
+	// KiB take 6 ms.
 	parsedBytes = 32
 	// peekCost is for each operator that a stale lookup asks.
 	peekCost = 10
 )
 
-// pageCost is how many of a source's Bytes a page of history counts as: what three servers may send for it, whether or not the caller
-// stays to read it. By default that allows ten pages a second.
+// pageCost is how many of a source's Bytes a page of history costs. It is what three servers may send the mirror for
+// that page, and is charged even if the caller hangs up. By default that allows ten pages a second.
 const pageCost = 3 * 256 << 10
 
-// A request for leaves counts as so many of a source's Bytes: checkpointCost, and branchCost for each branch of the usual size. No request
-// counts as more than subtreeCost, the largest subtree. At that price for all, a library could look up only a dozen names a second.
+// These are the prices of a request for leaves, in a source's Bytes. It costs checkpointCost, plus branchCost for each
+// branch of the usual size, and at most subtreeCost, the size of the largest subtree. If every request cost that much,
+// a library could look up only a dozen names a second.
 const checkpointCost, branchCost, subtreeCost = 2 << 10, 16 << 10, 300 << 10
 
-// crowdCost is how many of a source's Lookups it counts as if the mirror hides a name for it: what a server charges for 256 leaves.
+// crowdCost is how many of a source's Lookups it costs to look a name up without revealing it to the operators. It is
+// what a server charges the mirror for 256 leaves.
 const crowdCost = 64
 
 func chargeForParsing(ctx context.Context, data, times int) {
 	sourceOf(ctx).Requests.Charge(times * data / parsedBytes)
 }
 
-// parsedLookups is the registry as RDAP uses it, which parses the data of each record that it finds.
+// parsedLookups is the registry as the RDAP handler sees it. That handler parses the data of each record that it finds,
+// so the caller is charged for the parsing.
 type parsedLookups struct{ client *client.Client }
 
 func (l parsedLookups) Lookup(ctx context.Context, name string) (*client.Result, error) {
@@ -64,8 +69,9 @@ func (w *billedWriter) Write(p []byte) (int, error) {
 
 // A queue bounds how many requests are at some costly step at once.
 //
-// A step can be made to last for seconds, so a few sources could otherwise hold every place. None may ask for more while it has as
-// many as are free. A source's first request waits for its turn, however full the queue is.
+// A caller can make a step last for seconds, so a few sources could hold every place. Therefore a source is refused
+// once it has as many requests here as there are free places. Its first request always waits for a turn, however full
+// the queue is.
 type queue struct {
 	places chan struct{} // holds a token for each request at the step
 

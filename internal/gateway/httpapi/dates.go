@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	// datesCost is how many of a source's Lookups a request for dates counts as, and dateCost each version that it may
-	// read. A server charges the mirror for them, and all callers share that budget, so each pays several times as much.
+	// datesCost is how many of a source's Lookups a request for dates costs, and dateCost is added for each version
+	// that it may read. A server charges the mirror for them, and all callers share that budget, so each caller pays
+	// several times as much.
 	datesCost, dateCost = 128, 16
 	// datedAtOnce is how many versions one request dates, if their pages can be read within datesPatience.
 	datedAtOnce, datesPatience = 256, 2 * time.Second
@@ -40,7 +41,7 @@ func (a *api) dates(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, badRequest("%v", err)
 	}
-	version, err := strconv.ParseUint(r.PathValue("version"), 10, 53) // as codec.MaxUint64
+	version, err := strconv.ParseUint(r.PathValue("version"), 10, 53) // 53 bits, the limit of codec.MaxUint64
 	if err != nil || version == 0 {
 		return nil, badRequest("a version is a number from 1 up")
 	}

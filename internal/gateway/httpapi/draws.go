@@ -14,7 +14,7 @@ func (a *api) allowForDraw(w http.ResponseWriter, r *http.Request) time.Duration
 	}
 	wait := a.client.Verifier().Roster().Rules.DrawWait(time.Now())
 	if conn, gated := r.Context().Value(connKey{}).(*admit.Conn); gated && wait > 0 {
-		// If either fails the reply may be lost, and the caller then posts the envelope again.
+		// Errors are ignored. At worst the reply is lost, and the caller then posts the envelope again.
 		conn.Begin(writePatience + wait + toSend)
 		http.NewResponseController(w).SetWriteDeadline(time.Now().Add(writeTimeout + wait))
 	}

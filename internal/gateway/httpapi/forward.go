@@ -12,18 +12,21 @@ import (
 )
 
 const (
-	// maxForwards is how many claims are out at once on connections of their own, and forwardsPerSecond how many of those are made to
-	// one seat. Each is half of what an operator allows one address by default, so that the mirror keeps its other connections, and
-	// can use them, even if all its callers choose one seat.
+	// maxForwards is how many claims are being forwarded at once, each on its own connection, and forwardsPerSecond is
+	// how many such connections are made to one seat. Each is half of what an operator allows one address by default.
+	// So the mirror can still use its other connections, even if all its callers choose one seat.
 	maxForwards, forwardsPerSecond = 256, 125
-	// limitLife is how long a seat's word on its limit is kept to. Its administrator may raise that, and no refusal would then say so.
+	// limitLife is how long the mirror keeps to a limit that a seat has stated in a refusal. It must expire, because
+	// the seat's administrator may raise the limit, and no message would say so.
 	limitLife = time.Minute
-	// lineLength is how long the line for a seat with a low limit may be. Beyond that, a caller does better to turn to another seat at once.
+	// lineLength is the longest that a claim may wait for a seat with a low limit. Beyond that, a caller does better to
+	// turn to another seat at once.
 	lineLength = 2 * time.Second
 )
 
-// A line is where claims wait for their turn to be forwarded to one seat. Beyond the budget that the seat gives this mirror's address, it
-// would refuse every caller's claims alike, and a few callers could shut out the rest.
+// A line is where claims wait to be forwarded to one seat. The seat gives this mirror's address one budget, and beyond
+// it refuses every caller's claims alike. The line shares that budget out, so that a few callers cannot shut out the
+// rest.
 type line struct {
 	claims, handshakes admit.Turnstile
 
@@ -48,11 +51,12 @@ func (l *line) slowTo(stated time.Duration) {
 	l.claims.Drain()
 }
 
-// forward gives an envelope to a seat through the mirror's own client. The seats see all such writes as the mirror's, so it holds
-// each caller to its own budget. It fines nobody for a refusal, which is the word of one seat that may be lying.
+// forward gives an envelope to a seat through the mirror's own client. The seats charge all such writes to the mirror,
+// so the mirror holds each caller to a budget of its own. It does not fine a caller for a refusal, since the seat may
+// be lying.
 //
-// A claim waits for the seat's budget before it takes one of the places that all seats share, or a slow seat's claims would hold them all.
-// For the same reason it is never sent as patient.
+// Only maxForwards claims may be out at once, for all seats together, and a slow seat's claims must not fill those
+// places. So a claim waits for the seat's budget before it takes a place, and is never sent as patient.
 func (a *api) forward(ctx context.Context, shard, seat int, envelope seal.Envelope, holders roster.Set) (forwarding.Reply, error) {
 	const handshake = time.Second / forwardsPerSecond
 	source, l := sourceOf(ctx), &a.lines[seat]

@@ -54,7 +54,7 @@ func (a *api) olderHistory(r *http.Request) (any, error) {
 	}
 	var digest record.Digest
 	digestErr := digest.UnmarshalText([]byte(r.PathValue("digest")))
-	version, err := strconv.ParseUint(r.PathValue("version"), 10, 53) // as codec.MaxUint64
+	version, err := strconv.ParseUint(r.PathValue("version"), 10, 53) // 53 bits, the limit of codec.MaxUint64
 	if err != nil || version == 0 || digestErr != nil {
 		return nil, badRequest("use the path that the page before gives as older")
 	}
@@ -69,7 +69,8 @@ func (a *api) versions(ctx context.Context, name string, version uint64, digest 
 	return readPages(ctx, a.histories, 1, func() ([]*record.Record, error) { return a.client.Versions(ctx, name, version, digest) })
 }
 
-// readPages runs read, which fetches so many pages of history at most, once the caller has paid for them and has a place.
+// readPages runs read, which fetches at most so many pages of history. First it charges the caller for them, and waits
+// for a place in the queue.
 func readPages[T any](ctx context.Context, histories *queue, pages int, read func() (T, error)) (none T, _ error) {
 	if err := sourceOf(ctx).Bytes.WaitFor(ctx, pages*pageCost); err != nil {
 		return none, errTooMany

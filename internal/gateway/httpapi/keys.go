@@ -27,7 +27,8 @@ type keysNamesView struct {
 	Next  string     `json:"next,omitempty"`
 }
 
-// namesOfKey returns a page of one of a key's two lists. The caller pays for each name as for a lookup.
+// namesOfKey returns a page of the names that a key has signed for, or of those that it has been given. The caller pays
+// for each name as for a lookup.
 func (a *api) namesOfKey(r *http.Request) (any, error) {
 	key, err := record.ParsePublicKey(r.PathValue("key"))
 	if err != nil {

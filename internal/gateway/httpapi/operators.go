@@ -25,7 +25,7 @@ func (s *sharedAnswer) get(gather func(context.Context) (map[string]any, error))
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if time.Now().After(s.expires) {
-		ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second) // not one caller's, who may hang up
+		ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second) // not the request's context, since its caller may hang up while others wait
 		defer cancel()
 		s.body, s.err = gather(ctx)
 		s.expires = time.Now().Add(time.Second)

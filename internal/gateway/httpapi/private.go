@@ -17,8 +17,9 @@ import (
 
 // This file has the two requests with which a caller proves that a name is free, and tells nobody the name.
 
-// lookUpPrivately is for a caller that has told this mirror the name, and takes its word that the answer is fresh. The operators are shown
-// the name only if it has been claimed, since one of them could otherwise claim it first.
+// lookUpPrivately looks a name up for a caller that trusts this mirror with the name, and with the freshness of the
+// answer. The operators are shown the name only if it has been claimed, since one of them could otherwise claim it
+// first.
 func lookUpPrivately(ctx context.Context, c *client.Client, name string) (*client.Result, error) {
 	if paid := sourceOf(ctx).Lookups.Take(crowdCost); !paid {
 		return nil, errTooMany
@@ -55,7 +56,8 @@ type leavesView struct {
 	RosterChanges [][]byte `json:"roster_changes"`
 }
 
-// priceOf returns what a request for some branches pays beforehand, in a tree of which a checkpoint has been seen or else is nil.
+// priceOf returns what a request for some branches is charged in advance. seen is a checkpoint of the tree, which gives
+// its size, or nil.
 func priceOf(branches []crowd.Branch, seen *cert.CertifiedCheckpoint) int {
 	if slices.ContainsFunc(branches, func(b crowd.Branch) bool { return seen == nil || b.Depth < crowd.Depth(seen.Names) }) {
 		return subtreeCost
@@ -90,7 +92,7 @@ func (a *api) leavesOf(shard int) endpoint {
 		}
 		return inTurn(ctx, a.histories, func() (view leavesView, _ error) {
 			checkpoint, subtrees, err := forwarding.Through(a.client).Subtrees(ctx, shard, branches, floor)
-			if err != nil { // The caller may have hung up on the largest of replies.
+			if err != nil { // Charge in full, since the caller may have hung up to avoid paying for the largest of replies.
 				sourceOf(ctx).Bytes.Charge(subtreeCost - paid)
 				return view, err
 			}
@@ -101,7 +103,7 @@ func (a *api) leavesOf(shard int) endpoint {
 				view.Subtrees = append(view.Subtrees, codec.Append(nil, &subtrees[i]))
 				size += len(view.Subtrees[i])
 			}
-			sourceOf(ctx).Bytes.Charge(min(size, subtreeCost) - paid) // Anybody can crowd one branch with names.
+			sourceOf(ctx).Bytes.Charge(min(size, subtreeCost) - paid) // Charge for the real size, as an attacker can fill one branch with names.
 			return view, nil
 		})
 	}

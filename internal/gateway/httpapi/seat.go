@@ -27,7 +27,7 @@ func (a *api) ownSeat() (seat int, certified bool) {
 	return a.client.Verifier().Roster().Seat(a.seat.Warrant().Operator)
 }
 
-// An exchange is one write's line to the operator of a certified mirror.
+// An exchange carries one write from a relay to its operator, and the reply back.
 type exchange struct {
 	reply  chan wire.Message // the first Outcome or Refusal
 	broken chan struct{}
@@ -87,8 +87,8 @@ func (a *api) relay(ctx context.Context, shard int, write *wire.Submit) (none fo
 	return forwarding.Reply{Certified: outcome.Certified, Bundled: outcome.Bundled, Loss: outcome.Loss}, nil
 }
 
-// catchUpWithRoster has the mirror's client follow any change that it has missed, as it must to verify a fresh answer. If that
-// fails, the caller gets an error that makes it ask again.
+// catchUpWithRoster has the mirror's client follow any change of roster that it has missed. It does so by a fresh
+// lookup, which cannot verify without them. If that fails, the caller gets an error that makes it ask again.
 func (a *api) catchUpWithRoster(ctx context.Context) {
 	_, _ = a.client.Lookup(ctx, record.RosterName)
 }

@@ -50,7 +50,7 @@ const writeTimeout = 30 * time.Second
 
 type connKey struct{}
 
-// sourceOf returns whom a request counts as. One that came through no gate has no limits.
+// sourceOf returns the source to which a request is charged. A request that came through no gate has no limits.
 func sourceOf(ctx context.Context) *admit.Source {
 	if conn, ok := ctx.Value(connKey{}).(*admit.Conn); ok {
 		return conn.Source

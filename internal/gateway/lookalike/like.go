@@ -11,7 +11,9 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// With fewer letters than these, most names that are one slip from a word, or hold such a slip, are ordinary words of their own.
+// lettersForASlip is the shortest word for which a name one typing mistake away counts as alike, and
+// lettersForASlipWithin the same for a name that contains such a spelling. With shorter words, most such names are
+// ordinary words of their own.
 const lettersForASlip, lettersForASlipWithin = 5, 6
 
 // A Word is a brand or a title that somebody may imitate.
@@ -65,10 +67,12 @@ func labelOf(name string) string {
 	return strings.TrimSuffix(name, record.Suffix)
 }
 
-// standIns are what imitators use in ASCII. Unicode's tables have only some of these, and spell m as rn, which would make one slip two.
+// standIns maps the ASCII spellings that imitators use to the letters that they pass for. Unicode's tables have only
+// some of these, and turn m into rn, which would make one mistake count as two.
 var standIns = strings.NewReplacer("-", "", "0", "o", "1", "l", "i", "l", "3", "e", "4", "a", "5", "s", "rn", "m", "vv", "w")
 
-// shape is the same for two labels that differ only in hyphens, accents and letters that pass for one another.
+// shape reduces a label to a form that is the same for labels which differ only in hyphens, accents and letters that
+// pass for one another.
 func shape(label string) []rune {
 	if strings.ContainsFunc(label, func(r rune) bool { return r > unicode.MaxASCII }) {
 		label = strings.Map(func(r rune) rune {
@@ -84,7 +88,8 @@ func shape(label string) []rune {
 // slips counts the letters that must be added, dropped, changed or swapped with a neighbour to turn word into label, or else into the
 // nearest stretch within it.
 func slips(word, label []rune, within bool) int {
-	// Each row has, for every start of word, the slips to the label's letters so far.
+	// This is the table of edit distances. Each row has, for every prefix of word, the distance to the label's letters
+	// so far.
 	size := len(word) + 1
 	cells := make([]int, 3*size)
 	older, old, row := cells[:size], cells[size:2*size], cells[2*size:]

@@ -15,20 +15,25 @@ import (
 	"github.com/ark-registry/ark/internal/gateway/zone"
 )
 
-// A serial is firstSerial, plus the pages in all the shards' logs, plus a leap for each change of roster and each rescue. It depends on no
-// primary's clock or disk, so all primaries give one zone the same serial, and a secondary can move between them.
+// The zone's SOA serial is firstSerial, plus the pages in all the shards' ledgers, plus a leap for each change of
+// roster and each rescue. It depends on no primary's clock or disk. So all primaries give the same zone the same
+// serial, and a secondary can move between them.
 const (
-	// firstSerial is above a serial that counts the seconds since 1970, until 2033, and less than 2^31 above the small serial of the zone's
-	// file. So a secondary that holds either follows (RFC 1982).
+	// firstSerial is chosen so that a secondary accepts our serial as newer than one that it may have already (RFC
+	// 1982). It is above the seconds since 1970, until 2033, and less than 2^31 above the small serial of the exported
+	// zone file.
 	firstSerial = 2_000_000_000
-	// rosterLeap makes up for pages that a change of roster may show to be forged by retired keys. The true zone can be the shorter.
+	// rosterLeap is added to the serial for each change of roster. The change may show that some pages were forged by
+	// retired keys, and the serial must still rise although the true ledger is shorter.
 	rosterLeap = 1 << 20
-	// rescueLeap makes up for the pages and the changes of roster that a rescue gives up.
+	// rescueLeap is added to the serial for each rescue, so that it still rises although the rescue may give up pages
+	// and changes of roster.
 	rescueLeap = 1 << 27
 )
 
-// With several shards a serial does not say how many pages are each shard's, and two primaries may see different splits of one sum. A
-// secondary sends its SOA record with an IXFR request, so that record names, in place of a host, the last digits of each shard's count.
+// With several shards, the serial has only the sum of their pages, and two primaries may see the same sum split
+// differently. An IXFR needs each shard's count. A secondary sends its SOA record with the request, so the last digits
+// of each count are encoded in that record, in place of the primary's host name.
 const (
 	countDigits = 3
 	countBase   = 32
@@ -47,8 +52,9 @@ type edition struct {
 
 func (e edition) snapshot() export.Snapshot { return export.Snapshot{Pages: e.pages, Held: e.held} }
 
-// holding returns e with the changes of some included names held back. They must get out later even if no page is added, so such an
-// edition takes the serial before that of its pages. Another primary may give that serial to another zone, which the tag shows up.
+// holding returns e with the changes of some included names held back, as export.Pacer asks. Those must be published
+// later even if no page is added, which needs a higher serial. So this edition takes the serial just below that of its
+// pages. Another primary may give that serial to a different zone, which the record from Primary.tag exposes.
 func (e edition) holding(held map[string]uint64) edition {
 	if len(held) > 0 {
 		e.serial, e.held = e.serial-1, held
@@ -74,7 +80,8 @@ func (e edition) covers(other edition) bool {
 	return true
 }
 
-// counts returns the host in the SOA record of a registry with several shards.
+// counts returns the made-up host name that encodes each shard's count of pages in the SOA record, for a registry with
+// several shards.
 func (e edition) counts() string {
 	const countsInLabel = 16
 	var name strings.Builder
@@ -137,9 +144,10 @@ func (p *Primary) apex(e edition) zone.Records {
 
 func (p *Primary) soa(e edition) dns.RR { return p.apex(e)[0] }
 
-// tag returns the record at the apex that only this zone has. A primary with other name servers, or a release with other rules for owners'
-// data, makes another zone of the same pages. Every increment therefore begins by deleting the tag of the zone that it starts from. A
-// secondary that does not have that record rejects the increment, and asks for the whole zone.
+// tag returns a record at the apex that identifies the zone's exact content. The serial does not: a primary with other
+// name servers, or a release with other rules for owners' data, makes a different zone from the same pages. So every
+// increment begins by deleting the tag of the zone that it starts from. A secondary that lacks that record rejects the
+// increment, and asks for the whole zone.
 func (p *Primary) tag(e edition) dns.RR {
 	sum := sha256.Sum256(fmt.Append(nil, buildinfo.Version(), p.apex(e), e.pages, e.held))
 	header := dns.RR_Header{Name: zone.Apex, Rrtype: dns.TypeTXT, Class: dns.ClassINET, Ttl: zone.DefaultTTL}

@@ -53,7 +53,8 @@ func (p *Primary) startNotifying(ctx context.Context, addr netip.AddrPort, learn
 	})
 }
 
-// heardFrom notes the key of a request that is served. A range of addresses cannot be notified, so one in it is once it has asked over TCP.
+// heardFrom notes which key a secondary has signed with. It also starts to notify a secondary in Config.Networks that
+// has asked over TCP, since a range of addresses cannot be notified in advance.
 func (p *Primary) heardFrom(ctx context.Context, r *authority.Request) {
 	p.secondaries.mu.Lock()
 	defer p.secondaries.mu.Unlock()
@@ -91,8 +92,9 @@ func (p *Primary) keysFor(s *secondary) authority.Keys {
 	return keys
 }
 
-// keepNotified tells a secondary of each change, again and again until it acknowledges (RFC 1996). A learned one may be any program that
-// has made a transfer, so it is forgotten once it has been silent for maxSilences notices in a row.
+// keepNotified tells a secondary of each change, and repeats that until it acknowledges (RFC 1996). A secondary that is
+// known only from a transfer may have been any program, so it is forgotten once it has ignored maxSilences notices in a
+// row.
 func (p *Primary) keepNotified(ctx context.Context, s *secondary) {
 	const maxSilences = 5
 	var retry <-chan time.Time
@@ -106,7 +108,7 @@ func (p *Primary) keepNotified(ctx context.Context, s *secondary) {
 		}
 		retry = nil
 		editions := p.published()
-		if len(editions) == 0 { // They have been withdrawn, and the next brings a notice of its own.
+		if len(editions) == 0 { // The editions have been withdrawn. The next one will bring a notice of its own.
 			continue
 		}
 		switch rcode, err := p.notify(ctx, s, editions[len(editions)-1]); {
@@ -130,11 +132,13 @@ func (p *Primary) keepNotified(ctx context.Context, s *secondary) {
 func (p *Primary) notify(ctx context.Context, s *secondary, e edition) (rcode int, err error) {
 	client := dns.Client{TsigProvider: p.cfg.Keys, Timeout: notifyRetry}
 	if own, err := netip.ParseAddrPort(p.cfg.Addr); err == nil && !own.Addr().IsUnspecified() {
-		// A secondary heeds only the address that it transfers from.
+		// Send from the address that we listen on, since a secondary heeds a NOTIFY only from the address that it
+		// transfers from.
 		client.Dialer = &net.Dialer{LocalAddr: &net.UDPAddr{IP: own.Addr().AsSlice()}}
 	}
 	for _, key := range p.keysFor(s) {
-		// NSD acknowledges a NOTIFY that comes during a transfer, and then forgets it, unless it names a newer serial.
+		// Include the SOA record. NSD acknowledges a NOTIFY that comes during a transfer and then forgets it, unless it
+		// names a newer serial.
 		m := new(dns.Msg).SetNotify(zone.Apex)
 		m.Answer, m.Compress = []dns.RR{p.soa(e)}, true
 		key.Sign(m)

@@ -35,8 +35,8 @@ type turn struct {
 	lookup Question
 }
 
-// turnsAt asks each server twice, in case a packet is lost. Some firewalls drop whatever has EDNS, so the second time is without it,
-// unless the signatures that it asks for are wanted.
+// turnsAt returns two turns for each server, in case a packet is lost. Some firewalls drop whatever has EDNS, so the
+// second is without it, unless the query needs EDNS to ask for signatures.
 func turnsAt(addrs []netip.AddrPort, m *dns.Msg) (turns []turn) {
 	for _, noEDNS := range []bool{false, !m.IsEdns0().Do()} {
 		for _, addr := range addrs {

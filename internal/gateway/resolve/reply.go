@@ -15,9 +15,9 @@ import (
 	"github.com/ark-registry/ark/internal/gateway/pointers"
 )
 
-// maxMemory bounds what all the replies to one query take once they are unpacked, whichever step or nested lookup they belong to. A query
-// keeps nothing else of other servers, and goes through each record a fixed number of times, so this bounds its work on them too.
-// It admits the largest reply of addresses, over 4,000 of them, at a name of 75 characters.
+// maxMemory bounds the memory of all the unpacked replies to one query, nested lookups included. That also bounds the
+// query's work, since it keeps nothing else from other servers and goes through each record a fixed number of times. It
+// admits the largest reply of addresses: over 4,000 of them, at a name of 75 characters.
 const maxMemory = 640 << 10
 
 // A thousand queries may wait at once, and their budgets would add up to 640 MiB. So only maxLarge of them may take more than usualMemory.
@@ -63,7 +63,8 @@ func (b *budget) close() {
 	}
 }
 
-// readFramed reads a reply from a TCP connection. It pays first, since a server may announce 64 KiB and never send the last byte.
+// readFramed reads a reply from a TCP connection. It charges the budget first, since a server may announce 64 KiB and
+// never send the last byte.
 func (b *budget) readFramed(conn io.Reader) ([]byte, error) {
 	var size uint16
 	if err := binary.Read(conn, binary.BigEndian, &size); err != nil {
@@ -76,8 +77,8 @@ func (b *budget) readFramed(conn io.Reader) ([]byte, error) {
 	return packet, err
 }
 
-// unpacking has a place for each processor. A large reply grows tenfold when it is unpacked, so while the processors are busy, replies
-// wait in their raw form.
+// unpacking lets one reply be unpacked for each processor. A large reply grows tenfold when it is unpacked, so while
+// the processors are busy, replies wait in their raw form.
 var unpacking = make(chan struct{}, runtime.GOMAXPROCS(0))
 
 // unpack pays for a reply, less what is paid already, and reads it. It returns the header even beside an error.

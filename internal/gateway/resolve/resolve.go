@@ -50,8 +50,8 @@ type Question struct {
 	DNSSEC           bool // the DO bit
 	CheckingDisabled bool
 
-	// neededBy has the zones that wait for this answer, if it is the address of a name server. Their servers are being sought already, so
-	// to look up a host in one of them would only go round in a circle, and use up the steps that another server needs.
+	// neededBy lists the zones that wait for this answer, if it is the address of a name server. A host in one of those
+	// zones is not looked up. That would only go round in a circle, and use up the steps that another server needs.
 	neededBy []string
 }
 
@@ -108,11 +108,12 @@ func (t *task) resolve(q Question, first *dns.Msg) (*dns.Msg, error) {
 		chain, end, complete := follow(reply, q, speaksFor)
 		whole.Answer = append(whole.Answer, chain...)
 		for _, rr := range reply.Ns {
-			// The upstream follows an alias into .ark by itself, and the root's proof that there is no .ark would contradict the answer.
+			// Drop the root's records. The upstream follows an alias into .ark by itself, and the root's proof that
+			// there is no .ark would contradict our answer.
 			if !inRegistry(q.Name) && inRegistry(end) && dns.CountLabel(owner(rr)) <= 1 {
 				continue
 			}
-			// A proof that a wildcard applies is needed wherever in the chain it was used. Only the last SOA is.
+			// Keep the proofs that a wildcard applies from every link of the chain, but only the last SOA record.
 			if kind := typeOf(rr); speaksFor(owner(rr)) && (kind == dns.TypeNSEC || kind == dns.TypeNSEC3 || complete && kind == dns.TypeSOA) {
 				whole.Ns = append(whole.Ns, rr)
 			}
@@ -265,7 +266,8 @@ func IsPublic(addr netip.Addr) bool {
 	return addr.IsGlobalUnicast() && !addr.IsPrivate() && !slices.ContainsFunc(unrouted, func(p netip.Prefix) bool { return p.Contains(addr) })
 }
 
-// servers returns the first addresses in records, but for those that would let an owner aim queries at this machine or its own network.
+// servers returns the first addresses in records. It leaves out those that would let an owner aim queries at this
+// machine or its own network.
 func servers(records []dns.RR) (addrs []netip.AddrPort) {
 	for _, rr := range records {
 		if addr := Address(rr); IsPublic(addr) {

@@ -1,8 +1,10 @@
-// Package tlog publishes each shard's ledger as a transparency log, in the formats of c2sp.org/tlog-checkpoint and c2sp.org/tlog-witness.
+// Package tlog publishes each shard's ledger as a transparency log, in the formats of c2sp.org/tlog-checkpoint and
+// c2sp.org/tlog-witness.
 //
-// More than four liars could show two readers two histories. A witness countersigns only a log that extends the last one which it has
-// seen, so whoever demands its signature is safe from that while it is honest. Witnesses know nothing of operators' certificates. So
-// the mirror checks those, and signs each checkpoint with a key of its own.
+// If more than four operators lied, they could show two readers two histories. A witness countersigns only a log that
+// extends the last one which it has seen, so a reader who demands an honest witness's signature is safe from that.
+// Witnesses know nothing of operators' certificates. So the mirror checks those, and signs each checkpoint with a key
+// of its own.
 package tlog
 
 import (
@@ -65,8 +67,9 @@ func New(cfg Config) *Publisher {
 	return p
 }
 
-// keyOf returns the signer of a shard's log, and its key as witnesses take it. Both bear the log's name, which is the same at every
-// mirror. A rescue may give pages up, which no witness would accept, so it begins a log with a new name.
+// keyOf returns the signer of a shard's log, and its public key in the form that witnesses take. Both bear the log's
+// name, which is the same at every mirror. After a rescue the log has a new name, because a rescue may give pages up,
+// which no witness would accept.
 func (p *Publisher) keyOf(shard int) (_ note.Signer, public string) {
 	v := p.Registry.Verifier()
 	origin := fmt.Sprintf("ark/%v/%d", v.ID(), shard)

@@ -33,7 +33,8 @@ var (
 	errOtherHistory = errors.New("it has signed ANOTHER HISTORY, which this one does not extend")
 )
 
-// isNews reports whether the result of a round is a failure to log. A witness that is merely down must not hide another history.
+// isNews reports whether the result of a round is a failure that should be logged. Repeats are not. But a witness that
+// has seen another history is always news, even if it was merely down before.
 func (w *witness) isNews(err error) bool {
 	isNews := err != nil && (w.failure == nil || err == errOtherHistory && w.failure != err)
 	if isNews || err == nil {
@@ -90,5 +91,6 @@ func (w *witness) add(ctx context.Context, registry Registry, k *cert.Checkpoint
 	return reply, nil
 }
 
-// witnesses follows no redirection, with which a witness could have the mirror post to an address of its choice.
+// witnesses is the HTTP client for witnesses. It follows no redirection, with which a witness could have the mirror
+// post to an address of its choice.
 var witnesses = &http.Client{CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}

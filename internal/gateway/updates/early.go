@@ -12,12 +12,12 @@ import (
 
 var earlyFormat = disk.Format{Kind: "early-updates", Version: 1}
 
-// earlyUpdates are the well-signed updates that were not applied because their time of signing was too far ahead, as when a tool has the
-// wrong time zone. Whoever overheard one should not get it applied hours later, when its time comes. The file may be lost, so their senders
-// are promised nothing: see mayYetApply.
+// earlyUpdates remembers the well-signed updates that were refused because their time of signing was too far ahead, as
+// when a tool has the wrong time zone. Otherwise an eavesdropper could replay one hours later, when its time comes. The
+// file may be lost, so their senders are promised nothing: see mayYetApply.
 //
-// The replayGuard cannot be given them. After a restart it refuses all that was signed before the newest update that it has seen, which
-// would lock the secret out for hours.
+// The replayGuard cannot remember them instead. After a restart it refuses all that was signed before the newest update
+// that it has seen, which would lock the secret out for hours.
 type earlyUpdates struct {
 	dir disk.FS
 

@@ -14,14 +14,15 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// An update that saves nothing leaves no trace in the ledger, so a second server could not tell its copy from a new
-// update. Therefore only one server at a time judges a secret's updates to a name, and the edited record's memo says
-// which. A server that takes a secret over refuses all that was signed before, since the other may have judged that.
+// This file keeps an update from being replayed to a second server. An update that saves nothing leaves no trace in the
+// ledger, so that server could not tell a copy from a new update. Therefore only one server at a time, the secret's
+// holder, judges that secret's updates to a name, and the edited record's memo says which. A server that takes a secret
+// over refuses all that was signed before, since the previous holder may have judged it.
 
 const (
 	memoMember = "updates"
-	// defaultIdle is how long a holder must have saved nothing before an update makes another server take its secret.
-	// Without that wait, two busy servers would take it from each other for ever, and neither would save anything.
+	// defaultIdle is how long a holder must have saved nothing before another server may take its secret over. Without
+	// that wait, two busy servers would take it from each other for ever, and neither would save anything.
 	defaultIdle = 15 * time.Second
 )
 
@@ -40,15 +41,16 @@ func openIdentity(dir disk.FS) (identity, error) {
 	return id, identityFormat.Write(dir, &id)
 }
 
-// tag stands for a secret in a memo. That is public, so it does not give the secret's name away.
+// tag returns the short MAC by which a memo refers to a secret. A memo is public, so it must not give the secret's name
+// away.
 func (s *secret) tag() string { return fmt.Sprintf("%x", s.MAC([]byte("ark/update-stamp"))[:4]) }
 
-// A holding is what one server holds. Its times are in seconds since 1970.
+// A holding is a memo's entry for one server and the secrets that it holds. Its times are in seconds since 1970.
 type holding struct {
 	Secrets string `json:"secrets"` // their tags, with spaces between
 	Taken   uint64 `json:"taken,omitempty"`
-	// Signed is the newest time of signing among the updates that it has saved. A successor whose clock has been set
-	// back could not otherwise know which came before it.
+	// Signed is the newest time of signing among the updates that this server has saved. A successor uses it to refuse
+	// older updates, even if its own clock has been set back.
 	Signed uint64 `json:"signed,omitempty"`
 }
 
@@ -94,7 +96,8 @@ func (hs holders) give(tag string, to identity) {
 	hs[to] = own
 }
 
-// A floor says which of a secret's updates to a name may have been judged by another server, or by an earlier run.
+// A floor is the time of signing up to which a secret's updates to a name must be refused, because another server or an
+// earlier run may have judged them.
 type floor struct {
 	isOthers bool      // another server held the secret at the last look
 	taken    time.Time // when this run found that it had taken the secret over
@@ -104,7 +107,7 @@ type floor struct {
 // floors are a name's, by the tags of the secrets.
 type floors map[string]*floor
 
-// look brings the floors of some secrets up to date with a certified memo.
+// look updates the floors of some secrets from the holders in a certified memo.
 func (fs floors) look(hs holders, self identity, secrets Secrets) {
 	for _, secret := range secrets {
 		holder, f := hs.of(secret.tag()), fs[secret.tag()]
@@ -121,10 +124,10 @@ func (fs floors) look(hs holders, self identity, secrets Secrets) {
 
 var errOthersSecret = errors.New("another server has been using this secret for this name: give each server its own")
 
-// admit returns an error unless the server may judge an update. It changes the holders to what they must be before the
-// update is answered.
+// admit returns an error unless this server may judge an update. If the secret has no busy holder, it makes this server
+// the holder in hs, which must be saved before the update is answered.
 func (s *Server) admit(u *update, hs holders, fs floors) error {
-	if len(u.changes) == 0 { // Its copy could do no harm.
+	if len(u.changes) == 0 { // It changes nothing, so a replay could do no harm.
 		return nil
 	}
 	tag := u.signer.tag()
@@ -140,8 +143,9 @@ func (s *Server) admit(u *update, hs holders, fs floors) error {
 	return nil
 }
 
-// secondOf returns what the clock, as it is set now, would have shown at a moment of this run. It is 0 for the zero
-// time. A clock that was ahead at that moment, as before a machine's first contact with NTP, thus keeps no update out.
+// secondOf returns the time of a moment of this run, in seconds since 1970, by the clock as it is set now. It is 0 for
+// the zero time. If the clock was ahead at that moment, as before a machine's first contact with NTP, its reading then
+// would keep updates out.
 func secondOf(moment time.Time) uint64 {
 	if moment.IsZero() {
 		return 0

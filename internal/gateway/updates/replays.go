@@ -13,14 +13,16 @@ import (
 
 var timesFormat = disk.Format{Kind: "update-times", Version: 1}
 
-// A replayGuard lets each signed update through once. TSIG alone accepts a copy for five minutes, in which whoever
-// overheard an update could bring back an address that has since been replaced.
+// A replayGuard lets each signed update through once. TSIG alone accepts a copy for five minutes, in which an
+// eavesdropper could bring back an address that has since been replaced.
 //
 // The guard remembers each secret's latest MACs, and refuses any update that was signed no later than one whose MAC it
-// has forgotten. A restart forgets them all, and may find an empty disk or an old one. So no update is applied before
-// its time of signing has come, and the guard refuses all that were signed before it was opened. The clock may have
-// been set back meanwhile, so the newest time of signing is also on disk before an update is let through. If the disk
-// is lost as well, the memo has that of the saved ones: see holding.
+// has forgotten.
+//
+// A restart forgets all the MACs, and may find an empty disk or an old one. So the guard refuses all that was signed
+// before it was opened, and no update is applied before its time of signing has come. In case the clock is set back,
+// the newest time of signing is also stored before an update is let through. If the disk is lost as well,
+// holding.Signed in the memo still covers the updates that were saved.
 type replayGuard struct {
 	dir    disk.FS
 	opened time.Time
@@ -61,8 +63,8 @@ func openReplayGuard(dir disk.FS, now time.Time) (*replayGuard, error) {
 	return g, err
 }
 
-// admit returns the first arrival of an update. That is a itself if the update is new, and nil if it is too old to tell.
-// After an error the update must not be applied.
+// admit returns the first arrival of an update: a, if the update is new, or the earlier arrival if it is a copy, or nil
+// if it is too old to tell. After an error the update must not be applied.
 func (g *replayGuard) admit(secret string, a *arrival) (first *arrival, _ error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()

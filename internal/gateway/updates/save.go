@@ -27,7 +27,8 @@ import (
 const (
 	// maxAttempts bounds how often updates are judged again because another writer came first.
 	maxAttempts = 100
-	// startPatience is how long a start waits to take its secrets over. After that, its first update does so.
+	// startPatience is how long a starting server tries to take its secrets over. If that fails, the first update for
+	// each does it.
 	startPatience = 5 * time.Second
 )
 
@@ -36,7 +37,7 @@ type job struct {
 	*update
 	ctx      context.Context
 	verdict  error
-	isSaved  bool // if its version is
+	isSaved  bool // it counts as saved, provided that its version is
 	clashing []dns.RR
 	done     chan error
 }
@@ -51,7 +52,7 @@ type queue struct {
 	hasWorker bool
 }
 
-// add reports whether the caller must start a worker.
+// add queues a job, and reports whether the caller must start a worker.
 func (q *queue) add(j *job) (needsWorker bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -59,8 +60,8 @@ func (q *queue) add(j *job) (needsWorker bool) {
 	return needsWorker
 }
 
-// next returns the jobs for one version. Those that change the same host get a version each, so that the history shows
-// every update that was saved. If there are none, the worker must end.
+// next returns the jobs to be saved as one version. Two that change the same host never share a version, so that the
+// history shows every update that was saved. If it returns none, the worker must end.
 func (q *queue) next() (jobs []*job) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -101,7 +102,7 @@ func (s *Server) save(ctx context.Context, u *update) error {
 	}
 	select {
 	case err := <-j.done:
-		if err == errOthersSecret { // The server may have taken over, and the tool's next try must be signed after that.
+		if err == errOthersSecret { // This server may just have taken the secret over. Wait a second, so that the tool's next try is signed after that.
 			awaitSecond(ctx, uint64(time.Now().Unix())+1)
 		}
 		return err
@@ -112,13 +113,15 @@ func (s *Server) save(ctx context.Context, u *update) error {
 
 var errBurst = errors.New("more updates have come")
 
-// work answers a name's jobs until none is left. The rest of a burst comes while the names are looked up for its first
-// update, and must not be judged by lookups that began before it. So the worker then begins again with them all, which
-// takes less time than a second version would. It does that only once, or a steady stream would never be answered.
+// work answers a name's jobs until none is left.
+//
+// In a burst, more updates come while the names are looked up for the first. They must not be judged by lookups that
+// began before they came. So the worker starts again with them all, which is quicker than saving a second version. It
+// does that only once, or a steady stream would never be answered.
 func (s *Server) work(name string) {
 	q, isFirstLook := s.queues[name], true
 	for jobs := q.next(); len(jobs) > 0; jobs = q.next() {
-		ctx := jobs[len(jobs)-1].ctx // It has the longest to wait.
+		ctx := jobs[len(jobs)-1].ctx // The newest job's deadline is the latest.
 		err := s.edit(ctx, name, func(t target, hs holders) ([]byte, error) {
 			isBurst := isFirstLook && q.rejoin(jobs)
 			if isFirstLook = false; isBurst {
@@ -214,7 +217,7 @@ func (s *Server) edit(ctx context.Context, name string, revise func(target, hold
 		}
 		noted, err := s.memoWith(from, hs)
 		if err != nil || bytes.Equal(data, from.Data) && bytes.Equal(noted, from.Memo) {
-			return err // The lookup is fresh, so what changes nothing needs no other.
+			return err // Nothing changes, and the lookup was fresh, so no write is needed.
 		}
 		if saved, err := s.write(ctx, t.found, data, noted); err != nil {
 			return err
@@ -249,15 +252,15 @@ func (s *Server) write(ctx context.Context, current *client.Result, data, noted 
 	return result.Certified.Record, nil
 }
 
-// takeOver makes a server that starts the holder of those of its secrets that another holds, such as its own self with
-// a directory that has been lost. It must end before any update is taken.
+// takeOver makes a starting server the holder of those of its secrets that another server holds. That other may be this
+// server's earlier self, whose directory was lost. takeOver must finish before any update is accepted.
 func (s *Server) takeOver(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, startPatience)
 	defer cancel()
 	var names sync.WaitGroup
 	for name, q := range s.queues {
 		names.Go(func() {
-			s.edit(ctx, name, func(t target, hs holders) ([]byte, error) { // Check tells of a name that cannot be read.
+			s.edit(ctx, name, func(t target, hs holders) ([]byte, error) { // The error is ignored, since Check reports a name that cannot be read.
 				for tag, f := range q.floors {
 					if f.isOthers {
 						hs.give(tag, s.id)

@@ -45,7 +45,8 @@ func (s *secret) allows(host string, rrtype uint16) bool {
 }
 
 var (
-	// comment also matches a quoted text, and captures it, because base64 can hold "//".
+	// comment matches a comment in the file of secrets. It also matches and captures a quoted text, so that the "//"
+	// that base64 can hold is not taken for a comment.
 	comment        = regexp.MustCompile(`("[^"\n]*")|(?:#|//).*|(?s:/\*.*?\*/)`)
 	keyStatement   = regexp.MustCompile(`^key\s+"?([^\s"{]+)"?\s*\{\s*algorithm\s+"?([\w.-]+)"?\s*;\s*secret\s+"([^"]*)"\s*;\s*\}\s*;`)
 	grantStatement = regexp.MustCompile(`^grant\s+"?([^\s";]+)"?\s+(name|subdomain)\s+"?([^\s";]+)"?\s+(\w[\w \t]*);`)

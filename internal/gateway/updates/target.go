@@ -42,7 +42,7 @@ func (t target) recordsWith(data []byte) (zone.Records, error) {
 		included = t.included.Data
 	}
 	records, leftOut := zone.Merge(t.own.Name, own, included)
-	return slices.DeleteFunc(records, zone.IsGuard), leftOut // A tool would try to delete what it has not written.
+	return slices.DeleteFunc(records, zone.IsGuard), leftOut // Hide the guard records, or a tool would try to delete what it has not written.
 }
 
 func (t target) records() zone.Records {
@@ -56,8 +56,9 @@ func (t target) written() zone.Records {
 	return records
 }
 
-// checkServed returns an error unless new data for the edited record makes the name serve the records in want, where it had others. A
-// tool must not hear that an update is saved if the other text keeps it from taking effect.
+// checkServed returns an error unless, with new data in the edited record, the name would serve the records in want
+// instead of those in had. A name serves two texts merged, its own and an included one. A tool must not hear that an
+// update is saved if the text that it did not edit keeps that from taking effect.
 func (t target) checkServed(data []byte, had, want zone.Records) error {
 	got, leftOut := t.recordsWith(data)
 	ttl := func(rr dns.RR) uint32 { return min(rr.Header().Ttl, zone.MaxIncludedTTL) }
@@ -67,7 +68,7 @@ func (t target) checkServed(data []byte, had, want zone.Records) error {
 		}
 	}
 	for _, rr := range got {
-		// The owner's DS record comes into force with the delegation that it has waited for.
+		// A DS record in the owner's text is served only once there is a delegation, so it may appear now.
 		if !want.Has(rr) && (rr.Header().Rrtype != dns.TypeDS || had.Has(rr)) {
 			return fmt.Errorf("%v would be served all the same, since this server edits only %s", rr, t.edited().Name)
 		}
@@ -138,8 +139,9 @@ func (s *Server) lookAhead(ctx context.Context, q *queue) func(included string) 
 	}
 }
 
-// An edit of an included name reaches every name that includes it, so a secret with a grant for one name would change the others. The
-// server therefore notes in the text which name it is edited for, where any other server with the same key sees it too.
+// dedicationLine matches the comment in an included name's text that says which name the server edits it for. An edit
+// reaches every name that includes that text, so a secret with a grant for one name could change the others. The
+// comment lets any server with the same key notice that.
 var dedicationLine = regexp.MustCompile(`(?m)^; dynamic updates for (\S+)\r?(?:\n|\z)`)
 
 func dedicated(data []byte, name string) []byte {

@@ -1,6 +1,8 @@
-// Package updates lets ordinary DNS tools edit a name. It takes dynamic updates (RFC 2136) that are signed with a shared
-// secret, and writes them to the registry with keys that the tools then need not hold. It edits the name that the served one
-// includes, so that not even the server itself can change the served name's owner, or release it.
+// Package updates lets ordinary DNS tools edit a name. It takes dynamic updates (RFC 2136) that are signed with a
+// shared secret, and writes them to the registry with keys that the tools then need not hold.
+//
+// The server does not edit the served name itself, but a second name that the served one includes with an $INCLUDE
+// line. So even an attacker who takes the server's keys cannot change the served name's owner, or release it.
 package updates
 
 import (
@@ -28,13 +30,13 @@ import (
 )
 
 const (
-	// maxLead is how far an update's time of signing may be ahead of ours. The update waits for that long, which is about all that a
-	// tool will. See replayGuard.
+	// maxLead is how far an update's time of signing may be ahead of our clock. The update is held until that time, and
+	// a tool will not wait much longer. See replayGuard.
 	maxLead = 10 * time.Second
 	// maxWaiting bounds the requests that wait, for the registry or for their time of signing. Each secret has that many, and unsigned
 	// queries have as many between them, so that a stranger's flood takes no places from a secret.
 	maxWaiting = 64
-	// rememberedUpdates is how many of a secret's updates are known again by their MAC. See replayGuard.
+	// rememberedUpdates is how many MACs the replayGuard remembers for each secret.
 	rememberedUpdates = 4096
 	// maxEarly is how many updates that were signed too far ahead are remembered at once. See earlyUpdates.
 	maxEarly = 1024
@@ -58,8 +60,9 @@ type Config struct {
 	AsOwner bool
 	// Keep may be nil. It durably stores a write's certificate before the client is answered. A rescue may need it.
 	Keep func(*cert.Certified) error
-	// KeepRead may be nil too. It is Keep for the version that an update is judged by, which may be an earlier update that was saved after
-	// its timeout. A rescue takes a name's versions in order.
+	// KeepRead may be nil too. It stores the certificate of the version that an update is judged by. That version may
+	// be an earlier update that was saved after its timeout, which Keep never saw, and a rescue needs a name's versions
+	// in order.
 	KeepRead func(*client.Result) error
 	Secrets  Secrets
 	Dir      disk.FS       // for what keeps an update from being replayed after a restart
@@ -153,7 +156,7 @@ func (s *Server) problems(ctx context.Context) []error {
 func (s *Server) Serve(ctx context.Context, addr string, listening func(addr string)) error {
 	defer s.workers.Wait()
 	s.takeOver(ctx)
-	if awaitSecond(ctx, uint64(time.Now().Unix())+1) != nil { // Until then, every update would be taken for a replay.
+	if awaitSecond(ctx, uint64(time.Now().Unix())+1) != nil { // Wait for the next second, since updates signed in this one would be taken for replays.
 		return nil
 	}
 	limits := admit.Limits{Connections: 1024, ConnectionsPerSource: 2 * maxWaiting, Requests: 10_000}
@@ -213,9 +216,10 @@ func isAhead(m *dns.Msg) bool {
 	return t != nil && t.TimeSigned > uint64(time.Now().Unix())
 }
 
-// mayYetApply reports whether a copy of an update that has failed could be applied later. A server that has lost its directory knows only
-// to refuse what was signed before its start, and by then it may have other secrets and grants. So until an update's time of signing has
-// come, its sender must not be told that it will change nothing. A malformed update is malformed at any time.
+// mayYetApply reports whether an update that has failed could be applied later, if somebody replayed it. That is
+// possible while its time of signing is still ahead. A server that loses its directory refuses only what was signed
+// before its start, and by then it may have other secrets and grants. So such an update's sender must not be told that
+// it will change nothing. A malformed update can never be applied.
 func mayYetApply(r *authority.Request) bool {
 	rcode := authority.RefusalOf(r.Err).Rcode
 	return isAhead(r.Msg) && rcode != dns.RcodeFormatError && rcode != dns.RcodeBadVers
@@ -258,12 +262,14 @@ func (s *Server) update(ctx context.Context, signer *secret, m *dns.Msg) error {
 	if time.Until(time.Unix(int64(signed), 0)) > maxLead {
 		return authority.ErrBadTime
 	}
-	// An update that is held back takes up memory, so it needs a place. It must not have the name's turn, which other secrets need.
+	// An update that waits for its time of signing takes memory, so it counts against maxWaiting. It must wait outside
+	// the name's queue, or it would hold up other secrets.
 	if !s.waiting[signer].TryAcquire(1) {
 		return errBusy
 	}
 	defer s.waiting[signer].Release(1)
-	// Even a refusal waits, so that a tool whose clock is a little ahead gets the true code. See mayYetApply.
+	// Even an update that will be refused waits first, since only then can a tool whose clock is a little ahead be
+	// given the true code. See mayYetApply.
 	if err := awaitSecond(ctx, signed); err != nil {
 		return err
 	}

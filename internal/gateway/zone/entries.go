@@ -21,7 +21,7 @@ type Entry struct {
 	Host   string // "" for a directive
 }
 
-// Inherits reports whether the entry leaves its host to the entry before.
+// Inherits reports whether the entry names no host, and so takes that of the entry before.
 func (e Entry) Inherits() bool { return strings.HasPrefix(e.Text, " ") }
 
 // FindEntries splits data into lines, and finds up to limit entries among them.
@@ -73,7 +73,8 @@ func (rs Records) Has(rr dns.RR) bool {
 	return slices.ContainsFunc(rs, func(other dns.RR) bool { return SameRecord(rr, other) })
 }
 
-// FindWord returns where the entry's source last has a word before any comment, in any case of ASCII, or -1.
+// FindWord returns the offset of a word's last occurrence in the entry's source, before any comment, or -1. It ignores
+// the case of ASCII letters.
 func (e Entry) FindWord(word string) int {
 	text := e.Source
 	if len(e.Comments) > 0 {
@@ -88,8 +89,9 @@ func (e Entry) FindWord(word string) int {
 	return -1
 }
 
-// AsTyped gives the targets of some records the case that they have in a name's data, in place. The records are then not normalized.
-// A tool such as Terraform reads back what it has written, and would take another case for another value.
+// AsTyped changes, in place, the targets of some records to the letter case that they have in a name's data. The
+// records are then no longer normalized. A tool such as Terraform reads back what it has written, and would take
+// another case for another value.
 func (rs Records) AsTyped(name string, data []byte) {
 	_, found := FindEntries(name, data, MaxEntries)
 	for _, rr := range rs {

@@ -26,8 +26,8 @@ func (t Top) Text(registry record.Digest, checkpoints []*cert.CertifiedCheckpoin
 	return text
 }
 
-// Exported returns the records of a name that go to other servers, and whether those are all that its data and the text that it includes say.
-// lapsed has the name servers to leave out.
+// Exported returns the records of a name that are given to other DNS servers. whole is false if any record of its data,
+// or of the included text, has been left out. lapsed lists the name servers to leave out.
 func Exported(name string, data, included []byte, lapsed ...string) (_ Records, whole bool) {
 	if name == record.RosterName {
 		return nil, true
@@ -75,13 +75,13 @@ func withFewTypes(records Records) Records {
 	})
 }
 
-// MaxRareTypes is how many rare types a host is exported with. BIND refuses a whole zone in which a host
-// has over 100 types. When it loads a signed zone, each type's signatures count as another. So there is room for 50: NSEC, the 21 other
-// portable types, and this many.
+// MaxRareTypes is how many rare types of record a host is exported with. BIND refuses a whole zone in which one host
+// has over 100 types, and in a signed zone each type's signatures count as another. So there is room for 50: NSEC, the
+// 21 other portable types, and this many.
 const MaxRareTypes = 28
 
 // MaxExportedBytes bounds a name's records, uncompressed. BIND refuses a zone with a set of over 64 KiB, and Knot cannot digest one of 32.
 const MaxExportedBytes = 32_000
 
-// ErrUnportable is why a record that a gateway could serve is not saved.
+// ErrUnportable refuses a record that a gateway could serve, but that the zone's secondaries would not be given.
 var ErrUnportable = errors.New("the zone's secondary servers would not be given it, since one that dislikes its type or value refuses the whole zone")

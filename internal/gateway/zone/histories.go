@@ -16,23 +16,26 @@ import (
 )
 
 const (
-	// maxStretches bounds each of the two generations of what is remembered, at about 30 MB.
+	// maxStretches bounds each of the two generations of the cache of stretches, at about 30 MB.
 	maxStretches = 1 << 18
 	// maxFetches bounds the pages of history that are fetched at once. They take turns by the page, so a long history cannot hold up
 	// the short ones.
 	maxFetches = 64
-	// fetchTimeout bounds one of those. It may outlast the caller that began it, so that the next caller starts further on.
+	// fetchTimeout bounds the fetch of one page. The fetch may outlast the caller that began it, so that the next
+	// caller starts further on.
 	fetchTimeout = 10 * time.Second
-	// A walk through a long history reads pagesAhead further pages beside each one. All walks together have maxAhead places for those.
+	// pagesAhead is how many further pages a walk through a long history reads in parallel with the one that it needs.
+	// maxAhead bounds those for all walks together.
 	pagesAhead, maxAhead = 7, 16
 )
 
-// Histories judges $INCLUDE lines. Anybody can claim a name that has been released, and would then be the manager of all that include it.
-// So a line counts only if the included name has the line's version, and has had an owner in that and every later one.
-// It must also be held under the tenure that the line is pinned to, or a claim that a rescue has lost could be made by anybody.
+// Histories decides whether $INCLUDE lines are in force. Anybody can claim a name that has been released, and would
+// then be the manager of all the names that include it. So a line counts only if the included name has the line's
+// version, and has had an owner in that and every later one. The name must also still have the tenure that the line is
+// pinned to, since anybody could repeat a claim that a rescue has lost.
 //
-// That takes the name's history, so it remembers what it has read. It does so by digests, which fix all the versions before them, so
-// nothing that it remembers can go out of date. It is safe for concurrent use.
+// To know that takes the name's history, so Histories caches what it has read. The cache is keyed by digests, each of
+// which fixes all the versions before it, so nothing in it can go out of date. It is safe for concurrent use.
 type Histories struct {
 	source  Historian
 	fetches singleflight.Group
@@ -43,7 +46,8 @@ type Histories struct {
 	newer, older map[record.Digest]stretch // by the record at which each begins
 }
 
-// A stretch is a run of a name's versions that all have an owner, going back. It is given by the first version that is not in it.
+// A stretch is a run of a name's versions, going backwards, that all have an owner. Its fields name the first version
+// that is not in the run.
 type stretch struct {
 	version  uint64
 	digest   record.Digest
@@ -75,7 +79,7 @@ func (h *Histories) InForce(ctx context.Context, include Include, newest *record
 		}
 		select {
 		case fetched := <-h.fetches.DoChan(string(unread.digest[:]), fetch):
-			if isOwn { // Another caller's fetch may have failed for that caller's own limits.
+			if isOwn { // Ignore the error of another caller's fetch, which may be due to that caller's own limits.
 				err = fetched.Err
 			}
 		case <-ctx.Done():
@@ -87,7 +91,8 @@ func (h *Histories) InForce(ctx context.Context, include Include, newest *record
 	}
 }
 
-// Known is InForce for a caller that must not wait. It knows the answer whenever that takes no more of the history.
+// Known is InForce for a caller that must not wait. known is false if the answer would take reading more of the
+// history.
 func (h *Histories) Known(include Include, newest *record.Record) (inForce, known bool) {
 	inForce, unread := h.recall(include, newest)
 	return inForce, unread.version == 0
@@ -132,19 +137,20 @@ func (h *Histories) fetch(ctx context.Context, include Include, from stretch) er
 	for n := uint64(1); n <= pagesAhead && from.version-include.Since >= n*wire.MaxHistory && h.ahead.TryAcquire(1); n++ {
 		reading.Go(func() {
 			defer h.ahead.Release(1)
-			_ = h.readPage(forwarding.Unlinked(ctx), include.Name, stretch{version: from.version - n*wire.MaxHistory}) // The walk reads what is missing.
+			_ = h.readPage(forwarding.Unlinked(ctx), include.Name, stretch{version: from.version - n*wire.MaxHistory}) // A failure is harmless, since the walk reads any page that is missing.
 		})
 	}
 	began := time.Now()
 	err := h.readPage(ctx, include.Name, from)
-	overdue := time.AfterFunc(pagesAhead*time.Since(began), cancel) // By then the walk would have read them in turn.
+	overdue := time.AfterFunc(pagesAhead*time.Since(began), cancel) // Give up once reading them one by one would have finished.
 	defer overdue.Stop()
 	reading.Wait()
 	return err
 }
 
-// readPage remembers how far back a page has an owner. It files that under the digest of the page's first record, so no walk ever comes
-// to a forged page.
+// readPage reads one page of a name's history, and caches how far back its versions have an owner. A page that was read
+// ahead may be forged. That is harmless, since it is cached under the digest of its own first record, which no true
+// version leads to.
 func (h *Histories) readPage(ctx context.Context, name string, from stretch) error {
 	page, err := h.source.Versions(ctx, name, from.version, from.digest)
 	if err != nil {

@@ -50,8 +50,9 @@ func cutInclude(entry string) (argument string, found bool) {
 	return rest, strings.HasPrefix(first, "$") && strings.ToUpper(first) == includeDirective
 }
 
-// MayInclude looks for the directive's first two characters, in each spelling that strings.ToUpper accepts. A gateway asks at every query,
-// and to split 4 KiB into entries, for the sake of a $TTL line, would cost more than all the rest of an answer.
+// MayInclude is a quick test of whether data could have an $INCLUDE line. It looks for the directive's first two
+// characters, in each spelling that strings.ToUpper accepts. A gateway asks at every query, and to split 4 KiB into
+// entries would cost more than all the rest of an answer.
 func MayInclude(data []byte) bool {
 	return bytes.Contains(data, []byte("$I")) || bytes.Contains(data, []byte("$i")) || bytes.Contains(data, []byte("$\u0131"))
 }
@@ -85,7 +86,8 @@ func IncludeIn(r *record.Record) (_ Include, found bool) {
 	return include, found
 }
 
-// WithoutInclude returns a name's data without any $INCLUDE line. Those that do not count go too, or a second would come into force.
+// WithoutInclude returns a name's data without any $INCLUDE line. It also removes the lines that do not count, or the
+// second would come into force.
 func WithoutInclude(data []byte) []byte {
 	lines := slices.Collect(bytes.Lines(data))
 	for at, text := range zonetext.Entries(data) {

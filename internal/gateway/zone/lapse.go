@@ -10,7 +10,8 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// Lapsed returns the name servers whose ties no longer hold. It asks heldUnder once for each target.
+// Lapsed returns the name servers whose own names no longer have the tenure that they are tied to. It calls heldUnder
+// once for each such name.
 func Lapsed(ties []zonetext.Tie, heldUnder func(target string) (record.Tenure, error)) (hosts []string, _ error) {
 	known := map[string]record.Tenure{}
 	for _, tie := range ties {
@@ -29,7 +30,7 @@ func Lapsed(ties []zonetext.Tie, heldUnder func(target string) (record.Tenure, e
 	return hosts, nil
 }
 
-// WhyLapsed explains why one of those is left out.
+// WhyLapsed explains to a user why a lapsed name server is left out.
 func WhyLapsed(host string) string {
 	return fmt.Sprintf("the name server %s has lapsed, since %s is no longer held by the claim that it was written for. "+
 		"To trust its present owner, remove the record, and then add it again", host, Registered(host))

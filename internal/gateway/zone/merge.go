@@ -49,8 +49,9 @@ func (own parsedText) merge(name string, included []byte) (Records, error) {
 	admitted := leaveOut(append(offered.records, offered.loneDS...), func(h *dns.RR_Header) string {
 		return cmp.Or(owners.objection(h), own.records.objectionOfWildcard(h, name+"."))
 	})
-	// The owner's DS record says that only the holder of its key may answer for a host. Records that stood there with no delegation would
-	// be signed by the gateway, and so get around that key.
+	// The owner's DS record says that only the holder of its key may answer for a host. If the included text has no
+	// delegation there, its records at that host are left out. The gateway would sign them itself, which would bypass
+	// that key.
 	undelegated := slices.DeleteFunc(slices.Clone(own.loneDS), func(ds dns.RR) bool { return len(admitted.Set(ds.Header().Name, dns.TypeNS)) > 0 })
 	admitted = leaveOut(admitted, func(h *dns.RR_Header) string {
 		if slices.ContainsFunc(undelegated, func(ds dns.RR) bool { return Within(h.Name, ds.Header().Name) }) {
@@ -65,7 +66,8 @@ func (own parsedText) merge(name string, included []byte) (Records, error) {
 	return append(merged, own.records.guards(merged)...), errors.Join(slices.Concat(problems, hidden, loneDS.lackDelegations())...)
 }
 
-// objection says why an included record may not stand beside these, which are the owner's. It returns "" if it may.
+// objection says why an included record may not stand beside rs, which are the owner's records. It returns "" if it
+// may.
 func (rs Records) objection(h *dns.RR_Header) string {
 	for _, rr := range rs {
 		own := rr.Header()
@@ -83,17 +85,17 @@ func (rs Records) objection(h *dns.RR_Header) string {
 			return "would take visitors from the owner's address of " + own.Name
 		case locatesHost(own) && vouchesFor(h, own.Name):
 			return "would vouch for a key of the owner's host " + own.Name
-		case locatesHost(own) && answersForPorts(h, own.Name) && rs.Exists(h.Name): // A guard would hide the owner's wildcard too.
+		case locatesHost(own) && answersForPorts(h, own.Name) && rs.Exists(h.Name): // A guard record cannot be used here, as it would hide the owner's wildcard too.
 			return "would answer for the ports of the owner's host " + own.Name
 		case own.Rrtype == dns.TypeCAA && isBelow && (h.Rrtype == dns.TypeCAA || h.Rrtype == dns.TypeCNAME) && rs.Exists(h.Name):
-			return "would take the place of the owner's CAA record of " + own.Name // An authority obeys the nearest, and follows aliases.
+			return "would take the place of the owner's CAA record of " + own.Name // A certificate authority obeys the nearest CAA record, and follows aliases.
 		}
 	}
 	return ""
 }
 
-// objectionOfWildcard is objection for the owner's wildcards. One answers only for hosts that do not exist, so any record at or under such
-// a host would end that.
+// objectionOfWildcard is objection for the owner's wildcards. A wildcard answers only for hosts that do not exist, so
+// an included record at or under such a host would take that host from the owner.
 func (rs Records) objectionOfWildcard(h *dns.RR_Header, top string) string {
 	if encloser, missing := rs.Encloser(h.Name, top); missing != "" && rs.Exists("*."+encloser) {
 		return "would hide the owner's wildcard *." + encloser

@@ -8,9 +8,9 @@ import (
 	"github.com/miekg/dns"
 )
 
-// A visitor asks for more than a host's address: where to connect (HTTPS and SVCB), and which key to expect (TLSA and
-// SSHFP). Most of those questions are for names such as _443._tcp.HOST. This file keeps a manager from answering them
-// for a host of the owner's.
+// A visitor asks DNS for more than a host's address: where to connect (HTTPS and SVCB), and which key to expect (TLSA
+// and SSHFP). Most of those questions are for names such as _443._tcp.HOST. This file keeps an included text from
+// answering them for a host of the owner's, which would let the manager divert that host's visitors.
 
 // portLabels are the labels directly under a host, under which the questions about its ports are asked.
 var portLabels = []string{"_https.", "_tcp.", "_udp.", "_sctp."}
@@ -26,7 +26,7 @@ func locatesHost(h *dns.RR_Header) bool { return isAddress(h) || h.Rrtype == dns
 
 func isService(h *dns.RR_Header) bool { return h.Rrtype == dns.TypeHTTPS || h.Rrtype == dns.TypeSVCB }
 
-// leadsOn reports whether a record has somebody else answer.
+// leadsOn reports whether a record hands the question on to another name or server.
 func leadsOn(h *dns.RR_Header) bool {
 	return h.Rrtype == dns.TypeCNAME || h.Rrtype == dns.TypeDNAME || h.Rrtype == dns.TypeNS
 }
@@ -52,9 +52,9 @@ func answersForPorts(h *dns.RR_Header, host string) bool {
 	return h.Name == "*."+host && (isService(h) || leadsOn(h) || h.Rrtype == dns.TypeTLSA)
 }
 
-// guards returns the records that keep a manager's wildcards from answering for the ports of these hosts, which are the
-// owner's. To leave such a wildcard out would take all its hosts offline. But none answers under a name that exists,
-// and an empty text makes a name exist.
+// guards returns records that keep a manager's wildcards from answering for the ports of the owner's hosts, which are
+// in rs. Leaving such a wildcard out would take all its other hosts offline. But a wildcard never answers under a name
+// that exists, so an empty TXT record at each of the portLabels is enough.
 func (rs Records) guards(merged Records) (guards Records) {
 	for _, rr := range merged {
 		wildcard := rr.Header()

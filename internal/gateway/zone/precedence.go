@@ -10,9 +10,10 @@ import (
 	"github.com/ark-registry/ark/internal/gateway/zone/rrtext"
 )
 
-// Data may have been signed for servers that read only the basic records, and leave the extended ones out. If an extended record could
-// displace a basic one, a name that works would stop working when its servers were upgraded. So where the two clash the basic one wins,
-// wherever it stands. Whatever else the parser is taught to read must have a later rank still.
+// A rank decides which of two clashing records is served: the lower rank wins, whatever the order of their lines. Data
+// may have been signed for older servers that read only the basic records, and leave the extended ones out. If an
+// extended record could displace a basic one, a name that works would stop working when its servers were upgraded.
+// Whatever else the parser is taught to read must get a new, higher rank.
 type rank int
 
 const (
@@ -21,8 +22,8 @@ const (
 	opaque        // see ScanOpaque
 )
 
-// isExtended reports whether a record that the library has read, and that Normalize has yet to see, is beyond the basic ones. So is any
-// record that the library cannot read by itself.
+// isExtended reports whether a record has the rank extended, and not basic. It takes a record as the library has read
+// it, before Normalize. Any record that the library cannot read unaided is extended too.
 func isExtended(rr dns.RR) bool {
 	unusual := func(name *string) bool { return *name != "." && !rrtext.IsPlain(strings.ToLower(*name)) }
 	if slices.ContainsFunc(append(rrtext.NamesIn(rr), &rr.Header().Name), unusual) {
@@ -65,7 +66,7 @@ func reconcile(readings []reading) (records Records, problems []error) {
 	return records, problems
 }
 
-// hiddenBy reports whether a further record would be a DNAME or a new delegation over any of these.
+// hiddenBy reports whether a new record would be a DNAME or a delegation that hides any of rs.
 func (rs Records) hiddenBy(h *dns.RR_Header) bool {
 	switch h.Rrtype {
 	case dns.TypeDNAME:

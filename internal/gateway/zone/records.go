@@ -60,8 +60,9 @@ func (rs Records) Exists(name string) bool {
 	return slices.ContainsFunc(rs, func(rr dns.RR) bool { return Within(rr.Header().Name, name) })
 }
 
-// Encloser returns the longest ancestor of name that exists, be it name itself or top, and the next longer one, or "" if there is none.
-// It looks at each record and each label once, since an owner can have a hundred of both.
+// Encloser returns the longest ancestor of name that exists, which may be name itself or top. missing is the ancestor
+// one label longer, or "" if there is none. It looks at each record and each label only once, since an owner can have a
+// hundred of both.
 func (rs Records) Encloser(name, top string) (encloser, missing string) {
 	starts := dns.Split(name)
 	below := len(starts) - dns.CountLabel(top) // how many labels are not known to exist
@@ -114,9 +115,9 @@ func (rs Records) Addresses(host string) []dns.RR {
 	return append(rs.Set(host, dns.TypeA), rs.Set(host, dns.TypeAAAA)...)
 }
 
-// Admit keeps the rules between records of one name: the earlier line wins.
+// Admit returns an error if rr clashes with any of rs, the records of the earlier lines.
 //
-// It keeps in rdata the Rdata of the records that it compares. Encoding them for each comparison could take 30 ms a name.
+// rdata caches the Rdata of the records that it compares. Encoding them for each comparison could take 30 ms a name.
 func (rs *Records) Admit(rr dns.RR, rdata map[dns.RR][]byte) error {
 	h := rr.Header()
 	encoded := func(rr dns.RR) []byte {
@@ -158,7 +159,7 @@ func (rs *Records) Admit(rr dns.RR, rdata map[dns.RR][]byte) error {
 func (rs Records) Visible() (kept, loneDS Records, problems []error) {
 	all := rs
 	rs = nil
-	var redirects Records // those that count; seeking their delegations again for each record would take the cube of the records' number
+	var redirects Records // the DNAME records in force. To look for their delegations anew for each record would take cubic time.
 	for _, rr := range all {
 		if h := rr.Header(); h.Rrtype == dns.TypeDNAME && all.Cut(h.Name) == "" {
 			redirects = append(redirects, rr)

@@ -12,8 +12,8 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// A Top says who serves the zone. The zero Top is for a server that only its own machine asks, and names no real host, as
-// in RFC 6303.
+// A Top describes the zone's apex: its name servers and who runs them. The zero Top is for a server that only its own
+// machine asks, and names no real host, as in RFC 6303.
 type Top struct {
 	servers []string
 	mailbox string
@@ -65,8 +65,8 @@ func (t Top) CheckServers(find func(name string) (_ Records, owned bool, _ error
 	return nil
 }
 
-// OrServedBy returns t with one server, if it names none, and reports whether it named none. The host may be under the apex,
-// in which case the caller must serve its address.
+// OrServedBy returns t with host as its one server if it names none, and reports whether that was so. The host may be
+// under the apex, in which case the caller must serve its address.
 func (t Top) OrServedBy(host string) (Top, bool) {
 	if len(t.servers) > 0 {
 		return t, false

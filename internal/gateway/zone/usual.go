@@ -10,11 +10,13 @@ import (
 	"github.com/ark-registry/ark/internal/gateway/zone/rrtext"
 )
 
-// Nearly every record of a large zone is an address, a name server, an alias or a mail server, written in the plainest way. The library's
-// parser and the checks of Normalize take most of a transfer's time for those, so they are read here. Anything that is in any way unusual
-// is left to the general path, and a test holds the two to the same results. See journal/zone-speed.md.
+// This file is a fast path for parsing. Nearly every record of a large zone is an address, a name server, an alias or a
+// mail server, written in the plainest way. The library's parser and the checks of Normalize would take most of a
+// transfer's time for those. Anything that is in any way unusual is left to the general path, and a test checks that
+// the two agree. See journal/zone-speed.md.
 
-// usual takes all of a record but its owner, and returns what the general path would, or else nil.
+// usual parses the text of a record after its owner. It returns what the general path would, or nil if the record is
+// not of a plain kind.
 func (p *parser) usual(text string) dns.RR {
 	h := dns.RR_Header{Name: p.owner, Class: dns.ClassINET, Ttl: p.ttl}
 	next := func() (word string) {

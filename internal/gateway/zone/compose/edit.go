@@ -48,7 +48,8 @@ func Add(name string, data []byte, line string) ([]byte, error) {
 	return fmt.Appendln(data, line), nil
 }
 
-// givesTTL reports whether the line that rr was parsed from has a TTL of its own. If so, it reads the same under another default.
+// givesTTL reports whether the line that rr was parsed from has a TTL of its own. It finds out by parsing the line
+// again under another default.
 func givesTTL(name, line string, rr dns.RR) bool {
 	_, found := zone.FindEntries(name, fmt.Appendf(nil, "$TTL %d\n%s", zone.DefaultTTL+1, line), 2)
 	return found[1].RR.Header().Ttl == rr.Header().Ttl
@@ -85,7 +86,8 @@ func remove(name string, data []byte, pattern string) ([]byte, error) {
 	return nil, fmt.Errorf("%s has %w %q", name, ErrNoMatch, pattern)
 }
 
-// checkNoneMovesUp returns an error if a removal makes room for a record that stood beyond the last entry that counts.
+// checkNoneMovesUp returns an error if a removal would bring into force a record that was ignored for standing beyond
+// zone.MaxEntries.
 func checkNoneMovesUp(name string, before, after []byte) error {
 	_, counted := zone.FindEntries(name, before, zone.MaxEntries)
 	served, _ := zone.Parse(name, after)
@@ -102,8 +104,8 @@ var ErrNoMatch = errors.New("no record that matches")
 
 var entryWithTTL = regexp.MustCompile(`(?i)^(\\.|[^ \\])* +((IN|CLASS0*1) +)?\d`)
 
-// handOnTTLs prepares a name's data for the removal of some records. A set is served with the TTL of its first line, so if that line is to
-// go, its TTL is written into the first that stays, unless that gives one of its own.
+// handOnTTLs prepares a name's data for the removal of some records. An RRset is served with the TTL of its first line.
+// If that line is to go, its TTL is written into the first line that stays, unless that has one of its own.
 func handOnTTLs(name string, data []byte, goes func(dns.RR) bool) []byte {
 	lines, found := zone.FindEntries(name, data, math.MaxInt)
 	found = slices.DeleteFunc(found, func(e zone.Entry) bool { return e.RR == nil })
@@ -159,7 +161,8 @@ func matcher(name, pattern string) (func(dns.RR) bool, error) {
 	}, nil
 }
 
-// errComesIntoForce refuses an edit that would activate a line which does nothing so far. A former owner may have hidden it there.
+// errComesIntoForce refuses an edit that would activate a line which is ignored so far. A former owner may have hidden
+// it there.
 var errComesIntoForce = errors.New(`a line that is left out now would come into force: remove it with "ark edit"`)
 
 // checkSameManager returns an error if an edit of a name's records changes which $INCLUDE line counts.

@@ -28,7 +28,7 @@ var providersOwn = []uint16{dns.TypeSOA, dns.TypeRRSIG, dns.TypeNSEC, dns.TypeNS
 // typeSigningState is the private type in which BIND notes, at the apex, how far it has signed a zone.
 const typeSigningState = 65534
 
-// Imported is what a provider's zone file comes to.
+// Imported is the result of importing a provider's zone file.
 type Imported struct {
 	Data []byte
 	// Omissions are the owner's records that are not in Data. Something that worked at the provider may not work without them.
@@ -200,9 +200,9 @@ func (im *importer) take(m movedRecord, unclear error) {
 
 // finish settles the clashes between records, and writes the rest as data.
 func (im *importer) finish() {
-	// Providers let a CNAME stand beside other records, above all at the apex, and look up its target themselves. Here one
-	// or the other must go. The CNAMEs are added last and so lose, since mail that is not delivered is missed much later
-	// than a web site that does not load.
+	// Providers let a CNAME stand beside other records, above all at the apex, and look up its target themselves. Here
+	// either the CNAME or the others must go. The CNAMEs are added last so that they lose. An owner soon notices a web
+	// site that does not load, but not mail that is not delivered.
 	var accepted zone.Records
 	clashes, rdata := map[dns.RR]error{}, map[dns.RR][]byte{}
 	for _, aliases := range []bool{false, true} {
@@ -256,7 +256,7 @@ func (z *zoneReader) read(text string) ([]dns.RR, error) {
 	case directive == "$GENERATE":
 		return z.generate(zonetext.Words(rest))
 	case strings.HasPrefix(directive, "$"):
-		// The directive's effect shows in a record that follows it.
+		// Parse a dummy record after the directive, to see the origin and TTL that it has set.
 		probe, err := z.scan(text + "\n@ A 0.0.0.0")
 		if err != nil || len(probe) != 1 {
 			return nil, fmt.Errorf("%w: %.80q is not a $TTL or $ORIGIN that can be followed", errUnreadable, text)
@@ -315,11 +315,12 @@ func (z *zoneReader) scan(text string) (records []dns.RR, _ error) {
 	return records, nil
 }
 
-// originOf returns the domain of a file's SOA record, or else of its first $ORIGIN that looks like a whole domain, or else fallback.
+// originOf returns the domain that a zone file is for. That is the domain of its SOA record, or else of its first
+// $ORIGIN that looks like a whole domain, or else fallback.
 //
-// If a record with a relative host comes before that $ORIGIN, the file was written for a domain that it does not name, and the $ORIGIN may
-// be for a mere part of that. The result is then "", unless that part is under fallback. It is also "" if "@ SOA" stands under
-// another $ORIGIN than that first one, since either could be meant.
+// It returns "" in two unclear cases. One is that a record with a relative host comes before that $ORIGIN, unless the
+// $ORIGIN is under fallback: the file was then written for a domain that it does not name, and the $ORIGIN may be just
+// a part of that. The other is that "@ SOA" stands under a later $ORIGIN than the first, since either could be meant.
 func originOf(file []byte, fallback string) string {
 	var current, firstWhole string // arguments of $ORIGIN
 	var hadRelativeHost bool       // before firstWhole

@@ -2,7 +2,7 @@
 // changing some records of the data that the name has. It guesses what was meant, and warns of what may not work.
 //
 // Nothing here is used to serve a name. So its rules may change from one release to the next, unlike those of package
-// zone, which reads signed data by the letter.
+// zone, which must always read signed data in the same way.
 package compose
 
 import (
@@ -19,12 +19,14 @@ import (
 	"github.com/ark-registry/ark/internal/zonetext"
 )
 
-// Zone-file syntax gives many slips a lawful meaning: a target with no final dot is a subdomain, and a semicolon ends a mail policy. Such a
-// record would be served, and would not work. So text is mended before it is signed. Where the intent is plain, the entry is rewritten and
-// its owner is told. Where there are two readings, the entry is refused. The owner's layout, comments and line numbers are kept.
+// Zone-file syntax gives many typing mistakes, here called slips, a lawful meaning: a target with no final dot is a
+// subdomain, and a semicolon ends a mail policy. Such a record would be served, and would not work. So text is mended
+// before it is signed. Where the intent is plain, the entry is rewritten and its owner is told. Where there are two
+// readings, the entry is refused. The owner's layout, comments and line numbers are kept.
 
-// Mend returns the data that typed text is meant to be, and a warning for each change to it. The text replaces before, whose entries keep
-// their meaning wherever they recur. The error lists all that cannot be served, or is too unclear to mend.
+// Mend corrects the mistakes in typed text, and returns the data with a warning for each correction. The text is to
+// replace the data in before, and any entry that it repeats from there keeps its meaning. The error lists all that
+// cannot be served, or is too unclear to mend.
 func Mend(name string, before, typed []byte) (data []byte, warnings []string, err error) {
 	m, err := newMender(name, before, typed, zone.MaxEntries)
 	if err != nil {
@@ -89,7 +91,8 @@ func Slips(name string, data []byte) (slips []string) {
 	return append(slips, pitfalls(records, name+".", includes)...)
 }
 
-// A slip is an entry that does not say what it seems to.
+// A slip is a typing mistake: an entry that does not say what it seems to. It has nothing to do with an envelope's
+// slip.
 type slip struct {
 	line    int
 	entry   string // as it was typed
@@ -158,7 +161,7 @@ func newMender(name string, before, typed []byte, limit int) (*mender, error) {
 		if len(m.entries) == limit {
 			return nil, errTooMany
 		}
-		// The source is a part of typed, so the difference of their capacities is its offset.
+		// at.Source is a slice of typed, so the difference of their capacities is its offset.
 		start, done := cap(typed)-cap(at.Source), len(typed)-len(m.rest)
 		e := &typedEntry{line: at.First + 1, blank: m.rest[:start-done], tail: string(at.Source), stored: true}
 		m.rest = m.rest[start-done+len(at.Source):]

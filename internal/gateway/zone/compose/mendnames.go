@@ -59,7 +59,8 @@ func (m *mender) learnHosts(data []byte) zone.Records {
 	return records
 }
 
-// mayExist reports whether the text gives a name records, or may. A wildcard or delegation at the top says nothing, since it covers every name.
+// mayExist reports whether the text has, or could have, records for a name. A wildcard or delegation at the top is
+// ignored, since it would cover every name.
 func (m *mender) mayExist(name string) bool {
 	if m.hosts[name] {
 		return true
@@ -72,7 +73,8 @@ func (m *mender) mayExist(name string) bool {
 	return false
 }
 
-// dotless returns a word in lower case, and whether it is a name that an origin other than the root would be added to.
+// dotless returns one word of an entry in lower case, and whether it is a relative name under an origin other than the
+// root.
 func dotless(e *typedEntry, at int) (string, bool) {
 	word := strings.ToLower(e.words[at])
 	if word != "@" && !dns.IsFqdn(word) && e.origin == "." {
@@ -134,8 +136,9 @@ func (m *mender) mendHost(e *typedEntry, sharedDomain bool, cited map[string]boo
 var usualLabel = regexp.MustCompile(`^(\*|www|web|api|app|cdn|static|assets|img|media|files|docs|blog|shop|admin|auth|login|status|git|ci|vpn|` +
 	`mail|smtp|imap|pop|mx|ftp|ns|dns|db|lb|gw|host|node|server|dev|test|qa|stage|staging|prod|v|eu|us|east|west|north|south)-?\d*$`)
 
-// mayBeForeign reports whether a relative host can as well be read as another domain, as bbc.de can. Many top-level domains are also usual
-// labels, so it takes a host such as www.eu or db01.dev for a subdomain, and so it does one that ends in a private domain such as lan.
+// mayBeForeign reports whether a relative host could just as well be another domain whose final dot was forgotten, such
+// as bbc.de. Many top-level domains are also common labels, so hosts such as www.eu and db01.dev count as subdomains.
+// So does one that ends in a private domain such as lan.
 func mayBeForeign(host string) bool {
 	label, suffix, _ := strings.Cut(domainOf(host), ".")
 	return label != "" && !usualLabel.MatchString(label) && !slices.Contains(privateDomains, suffix)
@@ -150,7 +153,8 @@ func domainOf(name string) string {
 	return domain
 }
 
-// citedDomains returns the domains of the Internet that the text's targets lie in. A host that ends in one is most likely that domain's.
+// citedDomains returns the domains of the Internet that the text's targets lie in. A host that ends in one of them most
+// likely belongs to that domain.
 func (m *mender) citedDomains() map[string]bool {
 	hosts, cited := map[string]bool{}, map[string]bool{}
 	for _, e := range m.entries {
@@ -285,7 +289,8 @@ func asciiName(name string) string {
 	return strings.Join(labels, ".")
 }
 
-// movedHost returns the way to write a host under top that it had under origin. It is relative, unless Mend would take that for a slip.
+// movedHost returns how to write a host that an import moves from under origin to under top. It is relative, unless
+// Mend would take that for a mistake.
 func movedHost(name, origin, top string) string {
 	written := zone.Relative(name, origin)
 	if !dns.IsFqdn(written) && (looksForeign(written, top) || mayBeForeign(written)) {

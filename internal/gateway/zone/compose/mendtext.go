@@ -76,7 +76,8 @@ func plainCharacters(line string) (_, comment string, odd rune) {
 			escaped = true
 		case r == ';' && !quoted:
 			return body.String(), line[at:], odd
-		// Between straight quotes a curly one is text. It closes them only if no straight one follows.
+		// Inside straight quotes, a curly quote is ordinary text. It closes the string only if no straight quote
+		// follows.
 		case r == '"', strings.ContainsRune(curlyQuotes, r) && (!quoted || curly || at > lastQuote):
 			quoted, curly, forPrograms = !quoted, r != '"', policy.MatchString(line[at+size:min(len(line), at+100)])
 			r = '"'
@@ -118,8 +119,8 @@ func isTagList(e *typedEntry, first string) bool {
 	return !spf.MatchString(first) && (strings.HasPrefix(first, "v=") || e.rrtype == dns.TypeCAA || strings.Contains("."+e.host, "._domainkey."))
 }
 
-// mendText puts quotes round a text that has none, and which runs from one word to the end of its entry. Without them each word would be a
-// string of its own, which readers join with no space, and a semicolon would begin a comment.
+// mendText puts quotes round an unquoted text, which runs from the word at index from to the end of the entry. Without
+// them each word would be a string of its own, which readers join with no space, and a semicolon would begin a comment.
 func (m *mender) mendText(e *typedEntry, from int) {
 	words := e.words[from:]
 	if !slices.ContainsFunc(words, func(word string) bool { return !isQuoted(word) }) {

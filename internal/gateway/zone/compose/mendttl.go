@@ -7,8 +7,8 @@ import (
 	"github.com/ark-registry/ark/internal/gateway/zone"
 )
 
-// keepTTLs gives a set its TTL back if an edit has removed the line that gave it. A set is served with the TTL of its first line, so the
-// lines that the owner has not touched would otherwise change too.
+// keepTTLs gives an RRset its TTL back if an edit has removed the line that gave it. An RRset is served with the TTL of
+// its first line, so the lines that the owner has not touched would otherwise change too.
 func (m *mender) keepTTLs(name string, before []byte) {
 	_, old := zone.FindEntries(name, before, zone.MaxEntries)
 	_, typed := zone.FindEntries(name, m.bytes(), zone.MaxEntries)

@@ -72,7 +72,8 @@ func (m *mender) mendValue(e *typedEntry) {
 	}
 	for _, word := range e.value() {
 		for _, escape := range anyEscape.FindAllString(word, -1) {
-			// No letter needs an escape, so the backslash in C:\dir or \n was meant as text, and would not be served.
+			// Refuse a backslash before a letter. No letter needs an escape, so the one in C:\dir or \n was meant as
+			// text, and would not be served.
 			if number, err := strconv.Atoi(escape[1:]); err == nil && (len(escape) != len(`\DDD`) || number > 255) || unicode.IsLetter(rune(escape[1])) {
 				m.refuse(e, `%s is not a byte: an escape has three decimal digits, up to \255, and a backslash itself is written \\`, escape)
 				return
@@ -168,7 +169,9 @@ func (m *mender) mendParameters(e *typedEntry) {
 	}
 }
 
-// byName returns the usual text of a parameter whose value is written as bytes.
+// byName rewrites a parameter of an SVCB record from the generic form of RFC 9460, a numbered key with a value in
+// bytes, to the usual one, such as "port=443". The library cannot read the generic form of a key that it knows. So
+// byName parses the value under a private key, encodes the record with the real key, and decodes that.
 func byName(key dns.SVCBKey, value string) (string, bool) {
 	rr, err := rrtext.ScanRecord("SVCB 1 . key65280="+value, ".", 0)
 	if err != nil || len(rrtext.ServiceOf(rr).Value) != 1 {

@@ -13,8 +13,9 @@ func needsEscape(b uint64) bool {
 	return b > unicode.MaxASCII || rrtext.IsUnusual(unicode.ToLower(rune(b)))
 }
 
-// fromOctal rewrites a name whose escapes are octal. RFC 1035 has them decimal, so \052 would be "4", and not "*". But no program escapes a
-// letter or a digit, so that reading gives an octal escape away, as does one above 255.
+// fromOctal rewrites a name's escapes from octal to decimal, and reports whether they seem to have been meant as octal.
+// RFC 1035 has them decimal, so \052 would be "4", although Route 53 means "*". No program escapes a letter or a digit,
+// so an escape that would be one in decimal must be octal. So must one above 255.
 func (m *mender) fromOctal(name string) (_ string, isOctal bool) {
 	possible := true
 	name = numericEscape.ReplaceAllStringFunc(name, func(escape string) string {
@@ -33,8 +34,8 @@ func (m *mender) fromOctal(name string) (_ string, isOctal bool) {
 	return name, isOctal && possible
 }
 
-// readingsOf reports whether a name has an escape that is a sign both in decimal and in octal, as \040 is "(" or a space, and whether it has
-// one that only a program which writes decimal would use.
+// readingsOf looks at a name's numeric escapes. hasUnclear means that one is plausible both in decimal and in octal, as
+// \040 is "(" or a space. hasDecimal means that one would be written only by a program that uses decimal.
 func readingsOf(name string) (hasUnclear, hasDecimal bool) {
 	for _, escape := range numericEscape.FindAllString(name, -1) {
 		decimal, err := strconv.ParseUint(escape[1:], 10, 8)
@@ -50,7 +51,8 @@ func readingsOf(name string) (hasUnclear, hasDecimal bool) {
 	return hasUnclear, hasDecimal
 }
 
-// learnBase lets a file's hosts show how all its escapes are meant, since one program has written them.
+// learnBase decides from a file's hosts whether its escapes are decimal or octal. One program has written the whole
+// file, so they are all alike.
 func (m *mender) learnBase() {
 	showsOctal, showsDecimal := false, false
 	for _, e := range m.entries {

@@ -14,8 +14,9 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// Review checks data that is to replace before. The error lists what would not be served, or could never work, and the warnings what may
-// not. A flaw that before has too is passed over, so that it does not block every other change.
+// Review checks data that is to replace before. The error lists what would not be served, or could never work, and the
+// warnings list what may not work. A flaw that is also in before is ignored, so that it does not block every other
+// change.
 func Review(name string, before, data []byte) (warnings []string, err error) {
 	if len(data) > record.MaxData {
 		return nil, fmt.Errorf("a name has room for %d bytes, and this is %d: shorten its comments, or delegate a part of it with NS records", record.MaxData, len(data))
@@ -34,8 +35,8 @@ func Review(name string, before, data []byte) (warnings []string, err error) {
 	return warnings, CheckResolvable(records, name, had)
 }
 
-// CheckResolvable returns an error if a name's records have a delegation or an alias that could never be resolved, or a record that
-// secondaries would lack, and those before had not.
+// CheckResolvable returns an error if a name's records have a new fault that before did not have: a delegation or an
+// alias that could never be resolved, or a record that secondaries would not be given.
 func CheckResolvable(rs zone.Records, name string, before zone.Records) (err error) {
 	old := flawsOf(before, name+".")
 	for _, f := range flawsOf(rs, name+".") {
@@ -52,7 +53,7 @@ type flaw struct {
 	fatal bool // they can never work
 }
 
-// flawsOf takes the records of the name top.
+// flawsOf returns the flaws in the records of the name top.
 func flawsOf(rs zone.Records, top string) (flaws []flaw) {
 	reachable, aliases, exported := reachableCuts(rs, top), map[string]string{}, slices.Clone(rs).Exportable()
 	for _, rr := range rs {

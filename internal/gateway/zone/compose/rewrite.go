@@ -84,7 +84,8 @@ func lineOf(name string, rr dns.RR) string {
 	return fmt.Sprintf(`%s\# %d %x`, start, len(rdata), rdata)
 }
 
-// Absorbed returns data that names no manager, given a name's data and the records that it serves with those that it includes.
+// Absorbed returns data with no $INCLUDE line that serves the same records as before. served is what the name serves
+// now, with the included text.
 func Absorbed(name string, data []byte, served zone.Records) ([]byte, error) {
 	data, err := Rewrite(name, zone.WithoutInclude(data), slices.DeleteFunc(slices.Clone(served), zone.IsGuard))
 	if err != nil {

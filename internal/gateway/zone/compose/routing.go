@@ -50,8 +50,8 @@ func routingOf(comments [][]byte) (r routing) {
 var errRouted = errors.New("the provider chose among these records for each query, and here all would be served to everybody. " +
 	`Keep the lines that are to be served, and delete their "; AWS" comments`)
 
-// chooseAmongRouted leaves out the records that the provider held in reserve. If it gave different askers different records, no choice
-// here does the same, so those are omissions.
+// chooseAmongRouted leaves out the records that the provider held in reserve. If the provider gave different askers
+// different records, no fixed choice can do the same, so those are reported as omissions.
 func (im *importer) chooseAmongRouted() {
 	all := im.moved
 	im.moved = nil

@@ -21,7 +21,7 @@ func CheckServer(name string, data []byte, host string) error {
 	return nil
 }
 
-// NewServers returns those of ServersInOtherNames that data has, and the data before it has not.
+// NewServers returns the name servers in other .ark names that data has and before does not.
 func NewServers(name string, before, data []byte) []string {
 	old := zone.ServersInOtherNames(name, before)
 	return slices.DeleteFunc(zone.ServersInOtherNames(name, data), func(host string) bool { return slices.Contains(old, host) })

@@ -10,9 +10,14 @@ import (
 	"github.com/miekg/dns"
 )
 
-// A label may hold any byte (RFC 2181, section 11). In a record, a name has its canonical form: in lower case, and escaped as the library
-// escapes a name that it has decoded, so that it equals the name in a query. In a name's data every unusual byte must be escaped, since
-// otherwise a URL or a line of free text would pass for a name. No other byte of a host may be: \052 is "4", but was surely meant for "*".
+// This file converts domain names between text and their canonical form. A label may hold any byte (RFC 2181, section
+// 11).
+//
+// In a parsed record, a name is canonical: in lower case, and escaped as the library escapes a name that it has
+// decoded, so that it equals the name in a query.
+//
+// In a name's data, every unusual byte must be escaped, since otherwise a URL or a line of free text would pass for a
+// name. An ordinary byte of a host must not be: \052 is "4", but was surely meant for "*".
 
 // MaxSpelled is the length of the longest name's text, when each of its bytes is escaped.
 const MaxSpelled = 4 * 255

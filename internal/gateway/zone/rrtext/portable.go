@@ -9,9 +9,10 @@ import (
 	"github.com/miekg/dns"
 )
 
-// The gateway serves any type, and a bad record there hurts only its owner. But another server refuses a whole zone for one
-// record that it dislikes, and each of its releases knows the rules of more types. So other servers are given only the records
-// that are known to be safe.
+// This file decides which records are portable, which means safe to give to other DNS servers. The gateway serves any
+// type, and a bad record there hurts only its owner. But another server refuses a whole zone for one record that it
+// dislikes, and each of its releases checks more types. So other servers are given only the records that are known to
+// be safe.
 
 var (
 	alpn         = regexp.MustCompile(`^([a-z0-9/.-]{2,},)*[a-z0-9/.-]+$`) // Knot cannot read a comma after one character

@@ -185,8 +185,8 @@ func ThroughWire(rr dns.RR) bool {
 	return err == nil && bytes.Equal(Rdata(again), wire[n-int(rr.Header().Rdlength):n])
 }
 
-// HideOwner gives a record the root for its owner until restore is called, so no other goroutine may have the record. The library cannot
-// encode data without its owner, which may cost as much again.
+// HideOwner sets a record's owner to the root until restore is called, so no other goroutine may be using the record.
+// The library cannot encode a record's data without its owner, and a long owner may double the cost.
 func HideOwner(rr dns.RR) (restore func()) {
 	h := rr.Header()
 	owner := h.Name
