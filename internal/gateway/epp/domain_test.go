@@ -2,8 +2,10 @@ package epp_test
 
 import (
 	"bytes"
+	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/ark-registry/ark/internal/gateway/epp"
@@ -78,6 +80,40 @@ func TestNoCommandShowsAFreeNameToAServer(t *testing.T) {
 		if _, shown := asked.Load(record.HashName(name)); shown != isPublic {
 			t.Errorf("%s has been shown to a server: %v", name, shown)
 		}
+	}
+}
+
+// A branchCounter counts the branches of the tree that private lookups fetch.
+type branchCounter struct {
+	transport.Conn
+	fetched *atomic.Int64
+}
+
+func (c branchCounter) Recv() (wire.Message, error) {
+	m, err := c.Conn.Recv()
+	if request, ok := m.(*wire.GetLeaves); ok {
+		c.fetched.Add(int64(len(request.Branches)))
+	}
+	return m, err
+}
+
+func TestANameThatServesADomainAlreadyTakesNoPrivateLookup(t *testing.T) {
+	t.Parallel()
+	var fetched atomic.Int64
+	r := join(t, inproc.Start(t, inproc.Options{Wrap: func(*inproc.Cluster, inproc.Server) func(transport.Conn) transport.Conn {
+		return func(conn transport.Conn) transport.Conn { return branchCounter{conn, &fetched} }
+	}}), "acme")
+	r.want(1000, domain("create", "host.ark", ""))
+	r.want(1000, host("create", "ns.host.ark", "<addr>192.0.2.53</addr>"))
+	r.want(1000, domain("create", "first.ark", hostObjects("ns.host.ark")))
+	// Each would wait for a checkpoint. A few may be late copies of an earlier command's request.
+	const creates = 10
+	before := fetched.Load()
+	for i := range creates {
+		r.want(1000, domain("create", fmt.Sprintf("shop-%d.ark", i), hostObjects("ns.host.ark")))
+	}
+	if n := fetched.Load() - before; n >= creates {
+		t.Errorf("%d creates have fetched %d branches", creates, n)
 	}
 }
 

@@ -81,7 +81,7 @@ func (c *command) pin(ch *change, d *domain) error {
 // findTenures looks up the names of a domain's new servers, and refuses one whose name anybody could claim.
 func (c *command) findTenures(d *domain, added []string) error {
 	names := d.serverNames(added)
-	records, err := c.lookUpPrivately(c.ctx, names)
+	records, err := c.lookUpServerNames(names)
 	if err != nil {
 		return fmt.Errorf("the names of the servers cannot be read: %w", err)
 	}
@@ -97,6 +97,22 @@ func (c *command) findTenures(d *domain, added []string) error {
 	}
 	d.setTenures(func(name string) record.Tenure { return cmp.Or(found[name], d.tenureOf(name)) })
 	return nil
+}
+
+// lookUpServerNames returns the newest record of each name, or nil. While claims are being made a private lookup waits for the
+// next checkpoint, and most of a registrar's domains share their servers. So names that serve its domains already, which
+// the ledger shows to all, are not hidden.
+func (c *command) lookUpServerNames(names []string) ([]*record.Record, error) {
+	hasNew, err := consult(c.store, func(t *tx) bool {
+		return slices.ContainsFunc(names, func(name string) bool { return t.otherUser(hostUses.of(name), name) == "" })
+	})
+	if err != nil {
+		return nil, err
+	} else if hasNew {
+		return c.lookUpPrivately(c.ctx, names)
+	}
+	records, errs := c.cfg.Client.LookupAll(c.ctx, names, c.cfg.Timeout)
+	return records, cmp.Or(errs...)
 }
 
 // lapsedAmong returns those of a domain's servers that are no longer served, since their names have been released.
