@@ -31,6 +31,15 @@ func Survey(s *rescue.Survey, dice *rand.Rand, invented ...*record.Record) {
 	}
 	p.Bundles = slices.DeleteFunc(p.Bundles, func(*wire.Bundle) bool { return sometimes() })
 
+	// A bundle's key is the same for all forms of its envelopes, so a copy without any shares can take the place of an honest survey's.
+	for i, b := range p.Bundles {
+		bare := &wire.Bundle{Epoch: b.Epoch, Seat: b.Seat, Number: b.Number, Priced: b.Priced, Updates: b.Updates, Tags: b.Tags}
+		for _, e := range b.Envelopes {
+			bare.Envelopes = append(bare.Envelopes, e.CopyFor(0).CopyFor(0)) // The copy of a slip is bare.
+		}
+		p.Bundles[i] = bare
+	}
+
 	// Another block gets the commits of each true one.
 	for _, b := range slices.Clone(p.Blocks) {
 		other := &wire.Block{Epoch: b.Epoch, View: b.View, Height: b.Height, Parent: b.Parent, Next: b.Next}
