@@ -65,7 +65,8 @@ func Start(cmd *exec.Cmd, log string) (*Process, error) {
 	return p, nil
 }
 
-// live keeps its thread for the child's whole life, because Linux takes the end of that thread for the death of the parent.
+// live starts the child and waits for it. It keeps its thread for the child's whole life, because Linux takes the end
+// of that thread for the death of the parent, and would kill the child.
 func (p *Process) live(started chan<- error) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()

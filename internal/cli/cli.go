@@ -53,9 +53,9 @@ To try it, run "ark dev", and then "ark keygen" and "ark claim example" beside i
 	flags := root.PersistentFlags()
 	flags.StringVar(&h.Dir, "home", home.DefaultDir(), "`directory` for keys, certificates and the dev registry; also $ARK_HOME")
 	flags.StringVar(&h.GenesisPath, "genesis", os.Getenv("ARK_GENESIS"), "genesis `file`; also $ARK_GENESIS (default: genesis.json in --home, or else the dev registry's)")
-	// --mirror sends lookups to a mirror of one's choice, and finds a registry whose addresses have all changed
-	// (journal/bugs/all-keys-changed.md). It is off because the genesis file names servers already. Give it if you run a mirror nearby, or
-	// those no longer answer.
+	// --mirror sends lookups to a mirror of one's choice. It also finds a registry whose addresses have all changed
+	// (journal/bugs/all-keys-changed.md). By default the servers in the genesis file are used. Give it if you run a
+	// mirror nearby, or if those no longer answer.
 	flags.StringSliceVar(&h.Mirrors, "mirror", nil, "`address` of a mirror to try before those in the genesis file")
 	flags.DurationVar(&h.Timeout, "timeout", 15*time.Second, "how long to wait for the registry")
 	// --json only changes the form of the output. Give it in scripts.

@@ -72,8 +72,8 @@ func (c *Codec) Reading() bool { return c.reading }
 // Written returns the length of the buffer that is being encoded into.
 func (c *Codec) Written() int { return len(c.buf) }
 
-// More reports whether to code the fields that a later release has added to the end of a message. It is false if the input
-// ends here, as it does from a sender that is older than they are. Only the outermost value may call it.
+// More reports whether to code the fields that a later release has added to the end of a message. It is false if the
+// input ends here, which means that the sender is too old to have them. Only the outermost value may call it.
 func (c *Codec) More() bool { return !c.reading || len(c.buf) > 0 }
 
 // Fail notes that the value is malformed, unless err is nil. That ends decoding.

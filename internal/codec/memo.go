@@ -5,11 +5,11 @@ import "encoding/binary"
 // wordBytes is the size of a hash, and half that of a signature.
 const wordBytes = 32
 
-// A Memo shortens a stream of values in which hashes and signatures recur. Each word of those takes one byte more at first, and two
-// bytes in all for as long as it is remembered.
+// A Memo shortens a stream of values in which hashes and signatures recur. It treats those as words of 32 bytes. A word
+// takes one extra byte when it is first sent, and then just two bytes for as long as it is remembered.
 //
-// The writer and the reader each have a Memo, through which they must code the same values in the same order. Such an encoding is not
-// the only one of its value, so it is never signed or stored. The zero Memo is ready for use.
+// The writer and the reader each have a Memo, through which they must code the same values in the same order. Such an
+// encoding is not the only one of its value, so it is never signed or stored. The zero Memo is ready for use.
 type Memo struct {
 	words [2048][wordBytes]byte // by their first bits
 }

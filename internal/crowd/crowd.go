@@ -1,8 +1,9 @@
 // Package crowd proves that a name has never been claimed, to a reader who tells nobody the name.
 //
-// An ordinary lookup sends the name's hash, from which a server with a list of words can guess the name, and claim it first. So the reader
-// fetches a whole branch of the tree of names instead, with a crowd of other names in it, and looks for its own there. A lookup of the
-// [Horizon] tells it how new the checkpoint of that tree must be, for no saved claim to be missing.
+// An ordinary lookup sends the name's hash. A server with a list of words can guess the name from that, and claim it
+// first. So the reader fetches a whole branch of the tree of names instead, with a crowd of other names in it, and
+// looks for its own there. That tree must be recent enough to hold every saved claim, and a lookup of the [Horizon]
+// tells the reader which checkpoint that takes.
 package crowd
 
 import (
@@ -22,7 +23,8 @@ import (
 const (
 	// MaxLeaves bounds a Subtree. Anyone can claim many names whose hashes begin alike, so a branch may have to be read in parts.
 	MaxLeaves = 4096
-	// sizeBits gives a crowd 128 to 256 names on average. One more would tell the servers a bit less, and double the answer.
+	// sizeBits makes a branch hold 128 to 256 names on average. One more would tell the servers one bit less of the
+	// name's hash, and double the answer.
 	sizeBits = 8
 	hashBits = 8 * len(record.NameHash{})
 	hashSize = len(record.Digest{})
@@ -60,7 +62,7 @@ func (b *Branch) Code(c *codec.Codec) {
 // Holds reports whether a hash is in the branch.
 func (b Branch) Holds(hash record.NameHash) bool { return BranchOf(hash, b.Depth) == b }
 
-// After returns the branches that are left of b, in order, beside its first part at a greater depth.
+// After returns the branches that remain of b, in order, once its first part at a greater depth has been read.
 func (b Branch) After(depth int) (rest []Branch) {
 	for ; depth > b.Depth; depth-- {
 		right := Branch{b.First, depth}

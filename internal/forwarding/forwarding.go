@@ -18,9 +18,10 @@ var Through func(client any) Forwarder
 
 // A Forwarder uses the connections of one client.
 type Forwarder interface {
-	// Forward hands one seat a claim that somebody else has sealed, and returns that seat's reply. A seat may lie, and a gateway cannot
-	// read the claim to tell, so it is for the claimant to turn to other seats. An error is a *client.UnknownError, or a
-	// *client.RefusedError with the seat's own word. The holders are the seats that the claimant has asked before.
+	// Forward hands one seat a claim that somebody else has sealed, and returns that seat's reply. The seat may lie,
+	// and a gateway cannot read the claim to tell, so it is the claimant who must turn to other seats. An error is a
+	// *client.UnknownError, or a *client.RefusedError with the seat's unproven reason. The holders are the seats that
+	// the claimant has asked before.
 	Forward(ctx context.Context, shard, seat int, envelope seal.Envelope, holders roster.Set) (Reply, error)
 	// Checkpoint returns a shard's checkpoint from a fresh answer of the last few seconds. The shard must exist.
 	Checkpoint(ctx context.Context, shard int) (*cert.CertifiedCheckpoint, error)
@@ -54,7 +55,8 @@ type Reply struct {
 	Bundled bool
 	// Loss is as in wire.Outcome. Only the claimant verifies it.
 	Loss *cert.Loss
-	// Interval is set beside a refusal for being over this client's own budget. It is the seat's word on how often it takes a claim of ours.
+	// Interval is set with a refusal for being over this client's own budget. It is how often the seat says that it
+	// will take a claim from this client.
 	Interval time.Duration
 }
 

@@ -1,7 +1,9 @@
-// Package headroom manages the heap of a process that holds a tree of names.
+// Package headroom tunes the garbage collector of a process that holds a tree of names. Headroom is how far the heap
+// may grow between collections.
 //
-// Go's default lets the heap double between collections. That is too little for a small busy heap, which would be
-// collected many times a second, and too much for a large one that is nearly all tree: it has no pointers to trace.
+// Go's default lets the heap double. That is too little for a small busy heap, which would be collected many times a
+// second. It is too much for a large heap that is nearly all tree, which is cheap to collect as it has no pointers to
+// trace.
 package headroom
 
 import (
@@ -19,10 +21,11 @@ import (
 const (
 	leastBytes   = 256 << 20
 	leastPercent = 25
-	// perTraced makes room in a rush, when there are many open slots to trace at each collection.
+	// perTraced is the bytes of headroom for each byte that the collector must trace. It makes room in a rush, when
+	// there are many open slots.
 	perTraced = 2
-	// perTracedInARush takes its place as far as AllowForRushes allows. That is at most mostForARush, and at most one
-	// memoryShare of the machine, since other shards may be in the same rush.
+	// perTracedInARush replaces perTraced, up to the headroom that AllowForRushes has set. That is at most
+	// mostForARush, and at most 1/memoryShare of the machine's memory, since other shards may be in the same rush.
 	perTracedInARush, mostForARush, memoryShare = 6, 2 << 30, 8
 	// smallestHeap is the heap that the runtime assumes at least, when it applies the percentage.
 	smallestHeap = 4 << 20
@@ -40,9 +43,8 @@ var (
 
 // Tune keeps the headroom at 256 MiB or a quarter of the live heap, whichever is more. It does nothing if GOGC is set.
 func Tune() {
-	// Setting GOGC hands the collector back to the user, who can then trade processor time for memory. It is unset by default for the
-	// reason that heads this package. Set it on a machine that cannot spare the headroom. That gain was not measured; in journal/dns.md,
-	// GOGC=1000 showed no clear gain in speed.
+	// Setting GOGC hands the collector back to the user, who can then trade processor time for memory. Set it on a
+	// machine that cannot spare the headroom. A high value does not make a gateway clearly faster (journal/dns.md).
 	if os.Getenv("GOGC") == "" {
 		once.Do(adjust)
 	}
@@ -54,13 +56,13 @@ func Reserve(bytes int) {
 	if bytes <= 0 {
 		return
 	}
-	// A rush that outgrows the reserve would otherwise go on in small pages, and those slow an operator's loop by a quarter.
-	// The runtime counts what has been advised as resident until it is freed.
+	// Ask for huge pages beyond the reserve too, since small ones slow an operator's loop by a quarter. Then free the
+	// memory, which the runtime would otherwise count as resident.
 	preferHugePages(min(int64(bytes)+mostForARush, givenLimit/2, math.MaxInt/2))
 	debug.FreeOSMemory()
 	live, _ := heap()
 	floor.Store(live + int64(bytes))
-	debug.SetMemoryLimit(givenLimit) // Under the last ceiling, the runtime would give the room back.
+	debug.SetMemoryLimit(givenLimit) // Lift the ceiling, under which the runtime would give the room back.
 	room := make([]byte, bytes)
 	adviseHugePages(room)
 	for i := 0; i < len(room); i += os.Getpagesize() {
@@ -93,8 +95,9 @@ func adjust() {
 	runtime.AddCleanup(new([32]byte), func(struct{}) { adjust() }, struct{}{})
 }
 
-// setCeiling forces a collection at twice the size that the heap is meant to reach. A small heap's percentage is in the thousands, and
-// still applies after a collection that has found the heap grown. A burst of 130 MB could so be followed by gigabytes of garbage.
+// setCeiling forces a collection at twice the size that the heap is meant to reach. The percentage alone is not safe.
+// For a small heap it is in the thousands, and it still applies after a collection that has found the heap grown. So a
+// burst of 130 MB could be followed by gigabytes of garbage.
 func setCeiling() {
 	stacks := []metrics.Sample{{Name: "/memory/classes/heap/stacks:bytes"}}
 	metrics.Read(stacks)
@@ -105,7 +108,8 @@ func setCeiling() {
 	}
 }
 
-// isFarFrom reports whether a setting of the runtime's is over an eighth from what is wanted. Each change stops every goroutine.
+// isFarFrom reports whether a setting of the runtime's is more than an eighth from what is wanted. Smaller differences
+// are left, since each change stops every goroutine.
 func isFarFrom(wanted int64, setting string) bool {
 	sample := []metrics.Sample{{Name: setting}}
 	metrics.Read(sample)
@@ -118,8 +122,9 @@ func percent() int {
 	return max(leastPercent, int(100*room/max(live, smallestHeap)))
 }
 
-// KeepTuned is Tune for a process that may never be idle, and returns when ctx ends. Tune hears of a collection only once the heap has been
-// swept, which such a process puts off until the next is due. A heap that has grown meanwhile would keep the percentage of a small one.
+// KeepTuned is like Tune, for a process that may never be idle. It returns when ctx ends. Tune hears of a collection
+// only once the heap has been swept, which a busy process puts off until the next collection is due. A heap that has
+// grown meanwhile would keep the high percentage of a small one.
 func KeepTuned(ctx context.Context) {
 	Tune()
 	for last := 0; os.Getenv("GOGC") == "" && ctx.Err() == nil; {

@@ -59,7 +59,7 @@ func (l Loop) Run(ctx context.Context, step func(now time.Time) (pause time.Dura
 	}
 }
 
-// Sleep reports whether ctx has outlasted a wait.
+// Sleep waits for d, or until ctx ends. It reports whether ctx is still live.
 func Sleep(ctx context.Context, d time.Duration) bool {
 	select {
 	case <-time.After(d):

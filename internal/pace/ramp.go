@@ -6,8 +6,9 @@ import (
 	"time"
 )
 
-// A Ramp says how many requests of a long list may be under way, by the rate at which they are being answered. Thousands that were queued
-// for a slow link would all run out of time there, and their retries would fill it again. It is safe for concurrent use.
+// A Ramp says how many requests of a long list may be under way, judging by the rate at which they are being answered.
+// If thousands were queued for a slow link, they would all time out there, and their retries would fill it again. It is
+// safe for concurrent use.
 type Ramp struct {
 	First int           // how many, before any has been answered
 	Queue time.Duration // how long a request may have to wait behind the others

@@ -6,18 +6,21 @@ import (
 	"sync/atomic"
 )
 
-// Go's scheduler has no priorities, so a vote waits behind whatever else could run. Keeping cores free for votes wastes them just when a
-// backlog needs them. The kernel does have priorities. So an operator gives its modest work all the cores, on threads that the kernel
-// sets aside for any other, and tells the runtime of more processors than there are, on which votes can always start.
+// This file keeps bulk work, here called modest, from delaying votes. Go's scheduler has no priorities, so a vote would
+// wait behind whatever else could run. To keep some cores free for votes would waste them just when a backlog needs
+// them. But the kernel does have priorities. So an operator runs its modest work on all the cores, on threads of low
+// priority. It also tells the Go runtime of more processors than there are, so that a vote can always start at once.
 // journal/votes-under-load.md has the measurements.
 
-// mostSpare bounds those processors. The collector puts all idle ones to work, at the usual priority.
+// mostSpare bounds the extra processors that the runtime is told of. More would do harm, as the garbage collector runs
+// on all idle ones, at the usual priority.
 const mostSpare = 12
 
 // background is nil until UseEveryCore has started it.
 var background atomic.Pointer[threads]
 
-// UseEveryCore does that. It must be called once at most, before there is any work, with a function that lowers the calling thread.
+// UseEveryCore starts the threads of low priority, and lets modest work use all the cores. It must be called once at
+// most, before there is any work. lowerThread must lower the priority of the calling thread.
 func UseEveryCore(lowerThread func()) {
 	cores := Cores()
 	background.Store(startThreads(cores, lowerThread))
@@ -35,7 +38,7 @@ func Cores() int {
 	return runtime.GOMAXPROCS(0)
 }
 
-// threads run work at a low priority. A thread cannot raise its own again, so they are kept for nothing else.
+// threads run work at a low priority. A thread cannot raise its priority again, so they are used for nothing else.
 type threads struct {
 	count int
 	jobs  chan func()
@@ -66,8 +69,8 @@ func (t *threads) run(work func()) {
 	done.Lock()
 }
 
-// stepsPerTurn is how many small steps may begin for each turn that they get among the modest work. They take a fraction of the time
-// of one piece of that.
+// stepsPerTurn is how many small steps GiveWay lets through for each turn that it gets among the modest work. Together
+// they take a fraction of the time of one modest job.
 const stepsPerTurn = 16
 
 var givingWay struct {

@@ -17,13 +17,15 @@ var modest = turnstile{free: ModestCores(runtime.GOMAXPROCS(0))}
 // Soon is Modestly for one piece of work.
 func Soon(work func()) { Modestly(1, false, func(int) { work() }) }
 
-// Modestly is For on some of the cores, for jobs that more urgent ones must not wait for. It goes before any caller of InTurn.
+// Modestly is like For, for bulk work that must not delay votes. It uses only the cores that ModestCores allows, and
+// goes before any caller of InTurn.
 func Modestly(n int, large bool, do func(i int)) { InTurn(0, n, large, do) }
 
-// InTurn is Modestly for jobs whose results are used in the order of their ranks. If a backlog of those shared the cores evenly, none
-// would be finished until nearly all were. So a core that becomes free goes to the lowest rank.
+// InTurn is like Modestly, for jobs whose results are used in the order of their ranks. If a backlog of those shared
+// the cores evenly, none would be finished until nearly all were. So a core that becomes free goes to the lowest rank.
 //
-// A job must wait for nothing while it has a core, and so must not read a ledger. That may wait for a writer, who is waiting for a core.
+// A job must wait for nothing while it has a core. In particular it must not read a ledger, which could deadlock with a
+// writer that is waiting for a core.
 func InTurn(rank uint64, n int, large bool, do func(i int)) {
 	cores, run := ModestCores(Cores()), func(work func()) { work() }
 	if threads := background.Load(); threads != nil {
@@ -45,7 +47,8 @@ type turnstile struct {
 
 type waiter struct {
 	rank uint64
-	// admitted is locked until then. A channel would not do, since tests on separate simulated clocks may not share one.
+	// admitted stays locked until the waiter is admitted. A channel would not do, since tests on separate simulated
+	// clocks may not share one.
 	admitted sync.Mutex
 }
 

@@ -15,8 +15,9 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// Write writes a file of certificates, lookups or evidence, after all the changes to the roster that v knows. It may
-// replace an earlier file of the same kind, but nothing else: a slip must cost neither a key nor the proof of a lie.
+// Write writes a file of certificates, lookups or evidence, beginning with all the changes of roster that v knows. It
+// may replace an earlier file of the same kind, but nothing else, so that a mistyped path destroys neither a key nor
+// the proof of a lie.
 func Write(v *cert.Verifier, path string, file cert.File) error {
 	file.Changes = v.Changes(0)
 	text, err := file.MarshalText()

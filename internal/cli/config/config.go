@@ -30,8 +30,8 @@ type Operator struct {
 	Sponsors string `toml:"sponsors,omitempty"`
 	// RevokedRelays are the public keys of this seat's mirrors whose warrants the operator ignores.
 	RevokedRelays []string `toml:"revoked_relays,omitempty"`
-	// Admin lets a monitor read the metrics and probes. It is off because that port asks for no credentials. Give every operator in
-	// production a private address for it. No gain was measured, and no journal entry discusses it.
+	// Admin is the address at which a monitor can read the metrics and probes. It is off by default because that port
+	// asks for no credentials. Give every operator in production a private address for it.
 	Admin string `toml:"admin"`
 	// ReserveMiB touches memory at the start, so that a rush does not wait for a virtual machine's host to back it. On the first core it
 	// took the p99 from 2,851 to 582 ms and the refused claims from 45,421 to none, in one run each (journal/bottlenecks.md). It is off
@@ -108,8 +108,9 @@ func ReadLimits(path string) (admit.Limits, error) {
 	return file.Limits, errors.Join(p.found...)
 }
 
-// resolve expands the path that a setting names. A variable that is not set would leave another path, such as /0 for $ARK_DATA/0, and an
-// operator that starts on an empty directory has lost its memory. So whatever cannot be expanded is a problem.
+// resolve expands the path that a setting names, and reports a problem if any part cannot be expanded. A variable that
+// is not set would otherwise leave a different path, such as /0 for $ARK_DATA/0, and an operator that starts on an
+// empty directory has lost its memory.
 func (p *problems) resolve(setting, written string) string {
 	p.require(written == strings.TrimSpace(written) && !strings.ContainsFunc(written, unicode.IsControl),
 		"%s is %q, with a space at one end or a control character: write a path that has backslashes in single quotes", setting, written)
@@ -124,7 +125,8 @@ func (p *problems) resolve(setting, written string) string {
 	path = os.Expand(path, func(name string) string {
 		value := os.Getenv(name)
 		if value == "" && setting == "key" && name == "CREDENTIALS_DIRECTORY" {
-			// Only a service has that directory. The key that systemd copies to it lies beside the configuration.
+			// Outside a systemd service this variable is not set. The key that systemd would copy there lies beside the
+			// configuration.
 			value, _ = filepath.Abs(filepath.Dir(p.path))
 		}
 		p.require(value != "", "%s is %q, but $%s is not set, or is empty: set it, or write the path out", setting, written, name)

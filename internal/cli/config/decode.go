@@ -41,7 +41,7 @@ func decodeText(path string, text []byte, into any) (saysAnything bool, _ error)
 }
 
 // checkSpellings refuses a table that has one key in two spellings. The decoder matches a key to a field in any case,
-// but finds a repeat only in the same case, so [[Sponsor]] would replace every [[sponsor]] without a word.
+// but notices a repeat only in the same case. So [[Sponsor]] would silently replace every [[sponsor]].
 func checkSpellings(value any) error {
 	var problems []error
 	switch value := value.(type) {

@@ -21,7 +21,8 @@ const DefaultSponsors = "sponsors.toml"
 type SponsorsFile struct {
 	Path string
 
-	// Checking a key takes a multiplication on the curve, so the last text is not parsed again.
+	// text is the file's last content. If it is unchanged it is not parsed again, since checking each key takes a
+	// multiplication on the curve.
 	text []byte
 	list sponsors.List
 	err  error
@@ -53,7 +54,7 @@ func parseSponsors(path string, text []byte) (list sponsors.List, _ error) {
 	}
 	if saysAnything, err := decodeText(path, text, &file); err != nil {
 		return list, err
-	} else if !saysAnything { // A script that fails leaves such a file, and that must not hand every quota to the public.
+	} else if !saysAnything { // Refuse an empty file, which a failed script may leave. It must not hand every quota to the public.
 		return list, fmt.Errorf("%s is empty, or has only comments: to have no sponsors, write the line [public] in it", path)
 	}
 	if len(file.Sponsors) > sponsors.Most {
@@ -87,7 +88,8 @@ func lastWord(text string) string {
 	return text[strings.LastIndexByte(text, ' ')+1:]
 }
 
-// isSponsorName reports whether a name can stand in a statement. A spreadsheet would take one that began with a sign for a formula.
+// isSponsorName reports whether a name is safe to put in a bill. A spreadsheet would take one that began with a sign
+// for a formula.
 func isSponsorName(name string) bool {
 	first, _ := utf8.DecodeRuneInString(name)
 	return (unicode.IsLetter(first) || unicode.IsDigit(first)) && len(name) <= sponsors.MaxName && !strings.ContainsFunc(name, unicode.IsControl)

@@ -81,8 +81,9 @@ func (h *Home) LastKept(v *cert.Verifier, name string) (*record.Record, error) {
 	return h.KeptRecord(v, name, versions[0])
 }
 
-// WriteCertificate replaces one of a name's files of certificates. A loose file stays loose, since its owner has been told its path. A
-// packed one is only staged, and goes without the changes of roster, which the home has anyway.
+// WriteCertificate replaces one of a name's files of certificates. A file that is loose stays loose, since its owner
+// has been told its path. A packed one is only staged for the next commit, and leaves out the changes of roster, which
+// the home has anyway. See package namefiles for the two forms.
 func (h *Home) WriteCertificate(v *cert.Verifier, name, file string, contents cert.File) error {
 	cmp.Or(h.whole, h).recent.add(name, file)
 	path := h.NamePath(v, name, file)
@@ -100,8 +101,9 @@ func (h *Home) WriteCertificate(v *cert.Verifier, name, file string, contents ce
 func (h *Home) KeepCertificate(v *cert.Verifier, certified *cert.Certified) (path string, err error) {
 	r := certified.Record
 	file := CertificateFile(r.Version)
-	// If the home has a certificate of another record for that version, a rescue has lost the other. Its certificate may
-	// be the only copy of that write, and "ark renew" needs it to tell the owner.
+	// If the home has a certificate of another record for this version, a rescue has lost that record. Keep its
+	// certificate under another name, since it may be the only copy of that write, and "ark renew" needs it to tell the
+	// owner.
 	if kept, err := h.ReadCertificate(v, r.Name, file); err == nil && len(kept.Certificates) > 0 {
 		if rival := kept.Certificates[0].Record.Digest(); rival != r.Digest() {
 			text, err := h.Files(v).Read(r.Name, file)
@@ -113,13 +115,14 @@ func (h *Home) KeepCertificate(v *cert.Verifier, certified *cert.Certified) (pat
 			}
 		}
 	} else if _, notLoose := os.Lstat(h.NamePath(v, r.Name, file)); err != nil && notLoose != nil && !errors.Is(err, fs.ErrNotExist) {
-		return "", err // For a loose file, WriteCertificate has the better words.
+		return "", err // For a loose file, WriteCertificate gives a clearer error.
 	}
 	return h.NamePath(v, r.Name, file), h.WriteCertificate(v, r.Name, file, cert.File{Certificates: []*cert.Certified{certified}})
 }
 
-// KeepRead durably stores the certificate of a version that has only been read here, unless the home has it. Its file has a name of its
-// own, which only LastKept passes over, so that "ark watch" still reports the version.
+// KeepRead durably stores the certificate of a version that has only been read here, unless the home has it. Its file
+// has a different suffix, which LastKept ignores, so that "ark watch" still reports the version as one that was not
+// written here.
 func (h *Home) KeepRead(v *cert.Verifier, certified *cert.Certified) (err error) {
 	r := certified.Record
 	has := func(file string) (isKept, isSame bool) {
@@ -129,7 +132,7 @@ func (h *Home) KeepRead(v *cert.Verifier, certified *cert.Certified) (err error)
 	file := readFile(r.Version)
 	if isKept, isSame := has(CertificateFile(r.Version)); isSame {
 		return nil
-	} else if isKept { // A rescue has lost that one, and it has to be set aside.
+	} else if isKept { // A rescue has lost the record that is kept for this version, so it has to be set aside.
 		_, err = h.KeepCertificate(v, certified)
 	} else if _, isSame := has(file); !isSame {
 		err = h.WriteCertificate(v, r.Name, file, cert.File{Certificates: []*cert.Certified{certified}})

@@ -13,8 +13,8 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// Locate is Verifier for a command that talks to the operators alone. Every address that it has for them may be gone, so it first asks any
-// mirror that the user has named for the changes of roster.
+// Locate is like Verifier, for a command that talks only to the operators. Every address that the home has for them may
+// be gone, so it first asks any mirror that the user has named for the changes of roster.
 func (h *Home) Locate(ctx context.Context) (*cert.Verifier, error) {
 	v, err := h.Verifier()
 	if err != nil || len(h.Mirrors) == 0 {
@@ -26,8 +26,9 @@ func (h *Home) Locate(ctx context.Context) (*cert.Verifier, error) {
 	})
 }
 
-// Connected runs use with a client, for as long as ctx lasts. A command that ended while a chain of rosters was arriving would lose it,
-// and so would every later run. So its lookups wait for one, up to --timeout.
+// Connected runs use with a client, for as long as ctx lasts. Its lookups wait, up to --timeout, for a chain of rosters
+// that is still arriving. Otherwise on a slow link the command could end before the chain was stored, and so would
+// every later run.
 func (h *Home) Connected(ctx context.Context, use func(context.Context, *client.Client) error) error {
 	return h.connected(ctx, func(ctx context.Context, c *client.Client) error {
 		return use(ctx, c.With(client.Options{OutlastRosters: true}))
@@ -48,8 +49,8 @@ func (h *Home) connected(ctx context.Context, use func(context.Context, *client.
 	}
 	c, err := client.Dial(ctx, client.Config{
 		Genesis: v.Genesis(), Mirrors: h.Mirrors, HandedChanges: HandedChanges(v), RosterChanges: v.Changes(0),
-		Progress: h.OnProgress, Sponsor: sponsor, Memory: client.NoMemory, // KeepRemembering sees to that.
-		Reveal: true, // Each command asks privately where the name may be free.
+		Progress: h.OnProgress, Sponsor: sponsor, Memory: client.NoMemory, // KeepRemembering stores the changes instead.
+		Reveal: true, // Each command itself hides a name that may be free.
 	})
 	if err != nil {
 		return err
@@ -68,7 +69,8 @@ func (h *Home) connected(ctx context.Context, use func(context.Context, *client.
 	return cmp.Or(err, h.unlisted)
 }
 
-// Serving is Connected for a server. Nobody may be watching when the roster next changes, so it does not start unless it could store that.
+// Serving is like Connected, for a server. It does not start unless it could store a change of roster, since nobody may
+// be watching when the next one comes.
 func (h *Home) Serving(ctx context.Context, use func(context.Context, *client.Client) error) error {
 	return h.connected(ctx, func(ctx context.Context, c *client.Client) error {
 		if err := heard.CheckWritable(h.Dir, c.Verifier().ID()); err != nil {

@@ -14,15 +14,16 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// The home's certificates may be the last proof of a write, if its signers have lost their disks. So whoever finds the
-// registry silent offers them to any operator that has halted for a rescue.
+// The home's certificates may be the last proof of a write, if its signers have lost their disks. So a command or
+// gateway that finds the registry silent offers them to any operator that has halted for a rescue.
 
 const (
 	// haltWatch is how often a gateway checks that the registry answers. A halted operator listens for 10 s by default.
 	haltWatch = 1500 * time.Millisecond
-	// handInTime bounds one round, which a slow operator would otherwise keep from the others' next.
+	// handInTime bounds one round of handing in, so that a slow operator cannot delay the next round for the others.
 	handInTime = 30 * time.Second
-	// readingTime bounds the reading of certificates, which in a registrar's home would outlast the operator's wait.
+	// readingTime bounds the reading of certificates from disk. A registrar's home has so many that to read them all
+	// would take longer than the operator waits.
 	readingTime = 4 * time.Second
 	// maxRecent is how many of the certificates that this run has stored are read before any other.
 	maxRecent = 16 << 10

@@ -88,8 +88,9 @@ func (h *Home) RegistryPath(v *cert.Verifier, parts ...string) string {
 	return filepath.Join(heard.Dir(h.Dir, v.ID()), filepath.Join(parts...))
 }
 
-// ServerDir returns the directory for a server's data: the one that was chosen, or else one that belongs to the registry. A server
-// that runs as root must not make the registry's directory as it makes its own, or the home's owner would be locked out.
+// ServerDir returns the directory for a server's data: the one that was chosen, or else one under the registry's
+// directory in the home. If a server that runs as root created that parent directory as its own, the home's owner would
+// be locked out of it.
 func (h *Home) ServerDir(v *cert.Verifier, chosen, name string) (string, error) {
 	if chosen != "" {
 		return chosen, nil

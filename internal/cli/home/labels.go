@@ -11,8 +11,9 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// Nobody can tell two public keys apart by eye, so a signer would miss the one that a draft replaces. The home therefore keeps its user's
-// names for keys. No draft carries a label, since a thief would call their own key "office".
+// Nobody can tell two public keys apart by eye, so a signer would not notice that a draft replaces one. The home
+// therefore keeps its user's own labels for keys. Labels never come from a draft, since a thief would call their own
+// key "office".
 
 // labelsFormat is that of a note with a line for each key: its checksummed form, a space, and its label.
 const labelsFormat = "ark/labels/1"
@@ -34,7 +35,7 @@ func (h *Home) Labels() (Labels, error) {
 	return labels, err
 }
 
-// LabelsToShow never fails, since the keys themselves are shown too.
+// LabelsToShow is Labels for display. It ignores an error, since the keys themselves are shown too.
 func (h *Home) LabelsToShow() Labels {
 	labels, err := h.Labels()
 	if err != nil {

@@ -12,8 +12,8 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// A mirror's index of keys can leave a name out, and has none that its owner has lost. So the home directory notes each name that is
-// its user's, with the public keys that they have used for it.
+// The home directory notes each name that is its user's, with the public keys that they have used for it. A mirror's
+// index of keys would not do: it can leave a name out, and lacks the names that their owner has lost.
 
 // NoteMine makes a name one of MyNames, and adds to the keys that the user is known to hold for it. There are none if they are kept elsewhere.
 func (h *Home) NoteMine(v *cert.Verifier, name string, keys []record.PublicKey) {

@@ -30,7 +30,7 @@ func (h *Home) genesisFile() (string, error) {
 		}
 	}
 	installed := filepath.Join(SystemDir, "genesis.json")
-	if _, err := os.Stat(installed); err == nil && runtime.GOOS != "windows" { // There, any user could have made that directory.
+	if _, err := os.Stat(installed); err == nil && runtime.GOOS != "windows" { // On Windows any user could have made that directory, so it is not trusted.
 		return installed, nil
 	}
 	return "", exit.Errorf(exit.Usage, "there is no registry in %s.\nStart one with \"ark dev\", or name a genesis file with --genesis.", h.Dir)
@@ -51,8 +51,8 @@ func HandedOutWith(genesisPath string) string {
 	return strings.TrimSuffix(genesisPath, ".json") + ".rosters"
 }
 
-// ReadRegistry reads a genesis file, and follows the changes of roster that are in it or beside it. Whoever knows only the
-// first roster believes keys that have left it since, and dials addresses that may be gone.
+// ReadRegistry reads a genesis file, and follows the changes of roster that are in it or beside it. With only the first
+// roster, a command would believe keys that have since retired, and dial addresses that may be gone.
 func ReadRegistry(genesisPath string) (*cert.Verifier, error) {
 	genesis := new(roster.Genesis)
 	if err := files.ReadJSON(genesisPath, genesis); err != nil {
@@ -72,7 +72,8 @@ func ReadRegistry(genesisPath string) (*cert.Verifier, error) {
 	return v, nil
 }
 
-// Verifier starts from the newest roster that was handed out or has ever been seen, so that retired keys cannot fool it.
+// Verifier returns a verifier at the newest roster that was handed out or has ever been seen here, so that retired keys
+// cannot fool it.
 func (h *Home) Verifier() (*cert.Verifier, error) {
 	v, _, err := h.recall()
 	return v, err
@@ -102,8 +103,8 @@ func (h *Home) recall() (*cert.Verifier, *heard.Memory, error) {
 	}
 }
 
-// explainDamagedMemory says how to go on without a file of the changes that this home has heard. The file is not simply passed over, since
-// it may be all that tells the home of a retired key.
+// explainDamagedMemory turns the error of a damaged file of changes of roster into advice on how to go on. The file is
+// not simply ignored, since it may be all that tells the home of a retired key.
 func (h *Home) explainDamagedMemory(err error) error {
 	path, _ := h.genesisFile() // it has been read
 	return exit.Errorf(exit.Invalid, "%w\nThat file remembers the changes of roster, without which keys that have left could be believed. Save the changes with\n"+
@@ -132,7 +133,8 @@ func (h *Home) KeepChanges(changes []*cert.Certified) error {
 	})
 }
 
-// Remember is KeepChanges for a command that goes on without a home to write to. To refuse a change would leave it with retired keys.
+// Remember is like KeepChanges, but only warns if the home cannot be written to. To refuse the change would leave the
+// command trusting retired keys.
 func (h *Home) Remember(changes []*cert.Certified) {
 	if len(changes) == 0 {
 		return

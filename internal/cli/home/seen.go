@@ -28,13 +28,15 @@ func (h *Home) LastSeen(v *cert.Verifier, name string) Sighting {
 	return seen
 }
 
-// LastSeenEver is LastSeen, be it before a rescue. It also returns the rescue that came last before that sighting.
+// LastSeenEver is like LastSeen, but also finds a sighting from before a rescue. It returns the last rescue before that
+// sighting too.
 func (h *Home) LastSeenEver(v *cert.Verifier, name string) (seen Sighting, rescue uint64) {
 	seen, rescue, _ = h.ReadLastSeenEver(v, name)
 	return seen, rescue
 }
 
-// ReadLastSeenEver is LastSeenEver for a caller that must not take a note which cannot be read for none.
+// ReadLastSeenEver is like LastSeenEver, but returns an error for a note that cannot be read, instead of treating it as
+// absent.
 func (h *Home) ReadLastSeenEver(v *cert.Verifier, name string) (seen Sighting, rescue uint64, err error) {
 	for _, change := range slices.Backward(v.Rescues()) {
 		if seen, err := h.seenSince(v, name, change.Record.Version); seen.Version > 0 || err != nil {
@@ -56,16 +58,17 @@ func (h *Home) seenSince(v *cert.Verifier, name string, rescue uint64) (seen Sig
 	return seen, err
 }
 
-// NoteSeen remembers that the owner knows r's data. That replaces a higher version too, which may have been a forgery, so the caller
-// must not pass a record that could be out of date. A failure is not reported, since it only makes "ark set" more careful, and a
-// lookup has to work without a home that can be written to.
+// NoteSeen remembers that the owner has seen r's data. That replaces even a higher version, which may have been a
+// forgery, so the caller must not pass a record that could be out of date. A failure is not reported: it only makes
+// "ark set" more careful, and a lookup has to work even if the home cannot be written to.
 func (h *Home) NoteSeen(v *cert.Verifier, r *record.Record) {
 	if r.Name != record.RosterName && h.LastSeen(v, r.Name) != (Sighting{r.Version, r.Digest()}) {
 		_ = h.writeNoteOn(v, r.Name, seenFile(v.LastRescue()), seenFormat, fmt.Appendln(nil, r.Version, r.Digest()))
 	}
 }
 
-// seenFile starts afresh at each rescue, after which a version may be another record than the one that was seen.
+// seenFile returns the name of the note of sightings since a rescue. Each rescue starts a new note, because a version
+// may afterwards be another record than the one that was seen.
 func seenFile(rescue uint64) string {
 	if rescue == 0 {
 		return "seen"

@@ -11,14 +11,15 @@ import (
 
 // RegisterSponsor gives a command that claims names the flags by which it draws on a sponsor's quotas.
 func (h *Home) RegisterSponsor(cmd *cobra.Command) *cobra.Command {
-	// --sponsor has claims taken when the public's quotas are used up. It is off because it needs an agreement with an operator, who
+	// --sponsor has claims taken even when the public's quotas are used up. It needs an agreement with an operator, who
 	// bills for it. Give it once one has listed your key. See journal/sponsors.md.
 	cmd.Flags().StringVar(&h.sponsorKey, "sponsor", "", "key `file` that operators have listed as a sponsor's, to claim from its quotas")
 	cmd.Flags().IntSliceVar(&h.sponsorSeats, "sponsor-seats", nil, "the `numbers` of the seats that list that key, such as 3,7")
 	return cmd
 }
 
-// sponsor returns what those flags say, or nil if they were not given.
+// sponsor reads the key that --sponsor names, and returns it with the seats of --sponsor-seats, to which the client may
+// show it. It returns nil if neither flag was given.
 func (h *Home) sponsor(size roster.Size) (*client.Sponsor, error) {
 	if (h.sponsorKey == "") != (len(h.sponsorSeats) == 0) {
 		return nil, exit.Errorf(exit.Usage, "--sponsor and --sponsor-seats go together: the key is shown only to the seats that you name")

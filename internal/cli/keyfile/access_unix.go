@@ -7,7 +7,8 @@ import (
 	"os"
 )
 
-// CheckAccess fails if every user may read a file. The group's bits may only show an access list, as systemd's credentials have.
+// CheckAccess fails if every user may read a file. It ignores the group's bits, which may only reflect an access list,
+// as on systemd's credentials.
 func CheckAccess(path string) error {
 	info, err := os.Stat(path)
 	if err == nil && info.Mode().Perm()&0o007 != 0 {

@@ -12,8 +12,9 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// Any 32 bytes are a private key, so a copy with one wrong letter would open as another key. A file therefore gives its public key on the
-// line after its PEM block, which other readers of PEM skip. A file without that line is taken as it is. js/owner/keys.js does the same.
+// checkLine matches the line after a key's PEM block that gives its public key. Any 32 bytes are a private key, so
+// without that line a copy with one wrong letter would open as another key. Other readers of PEM skip it, and a file
+// that lacks it is taken as it is. js/owner/keys.js does the same.
 var checkLine = regexp.MustCompile(`^\s*[Pp]ublic [Kk]ey:\s*(ark1\w*)`)
 
 // withCheckLine puts the line after the first block of a text, unless it is there.

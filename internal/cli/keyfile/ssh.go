@@ -56,8 +56,8 @@ func parseSSHPublic(text []byte) (record.PublicKey, error) {
 	return fromSSH(key)
 }
 
-// fromSSH also refuses the Ed25519 keys of FIDO tokens, which sign a message of their own making and so could never sign
-// a record.
+// fromSSH converts an Ed25519 key of SSH. It refuses the keys of FIDO tokens, which wrap each message in data of their
+// own, and so could never sign a record.
 func fromSSH(key ssh.PublicKey) (record.PublicKey, error) {
 	plain, ok := key.(ssh.CryptoPublicKey)
 	if !ok || key.Type() != ssh.KeyAlgoED25519 {

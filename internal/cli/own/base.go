@@ -13,7 +13,8 @@ import (
 )
 
 // An owner reads a name with one command and replaces its data with another, and somebody else may write in between. So
-// the home directory remembers which version was read, and "ark set" is an edit of that version.
+// that "ark set" does not erase that write, the home directory remembers which version was read, and the set is an edit
+// of that version.
 
 const baseHelp = `
 
@@ -23,18 +24,20 @@ Name the version yourself with --from, or replace whatever is there with --force
 
 // baseFlags say which version of a name a change was made from.
 type baseFlags struct {
-	home.Sighting // with no version if none was named, and no digest unless it was by a token
+	home.Sighting // has no version unless --from named one, and no digest unless that was a token
 	force         bool
 }
 
 // register gives --from to a command whose RunE is set.
 func (f *baseFlags) register(cmd *cobra.Command) {
-	// --from keeps a change from being made on top of a version that its author has not seen, even by a retry from another home. It is off
-	// because people would fill in a required version blindly, and "ark set" already compares with the version that this home last saw.
-	// Give it in scripts, whose own lookups renew that memory. See journal/cli.md.
+	// --from keeps a change from being made on top of a version that its author has not seen, even by a retry from
+	// another home. It is optional, because people would fill in a required version blindly, and "ark set" already
+	// compares with the version that this home last saw. That memory does not protect a script, whose own lookups renew
+	// it, so give --from in scripts. See journal/cli.md.
 	cmd.Flags().Var((*versionFlag)(&f.Sighting), "from",
 		"write only if the name is still at this `version`, or token of \"ark lookup\"")
-	// With --from, an exit code speaks for all the runs that name the version, and Unavailable would say that none has changed anything.
+	// With --from, the exit code describes all the runs that name that version. Unavailable would say that none of them
+	// has changed anything, which this run cannot know, so it becomes Unknown.
 	run := cmd.RunE
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		err := run(cmd, args)
@@ -57,14 +60,15 @@ func (v *versionFlag) Set(text string) (err error) {
 }
 
 func (f *baseFlags) registerForce(cmd *cobra.Command) {
-	// --force spares the lookup that "ark set" otherwise demands first. It is off because it can erase an edit that was made elsewhere.
-	// Give it when the new data is right whatever the name holds now. No gain was measured; journal/cli.md tells of the lost edit that led
-	// to the check.
+	// --force lets "ark set" replace data that this home has not looked up. It is off by default because it can erase
+	// an edit that was made elsewhere. Give it when the new data is right whatever the name holds now. See
+	// journal/cli.md.
 	cmd.Flags().BoolVar(&f.force, "force", false, "replace the data even if it has not been seen here")
 	cmd.MarkFlagsMutuallyExclusive("from", "force")
 }
 
-// checkSeen fails if a set would replace data that has not been seen here. Package owner checks a version that --from names.
+// checkSeen fails if a set would replace data that has not been seen from this home. With --from, package owner checks
+// the version instead.
 func (w *writer) checkSeen(ch change, current *record.Record) error {
 	if f := w.flags.base; ch.Verb != set || ch.revise != nil || f.force || f.Version != 0 {
 		return nil
@@ -92,7 +96,8 @@ func stale(from uint64, current *record.Record) error {
 		"Read it with \"ark lookup %[2]s\", and make your change to that.", from, current.Name, current.Version)
 }
 
-// namedBase returns the version that --from names. A bare number has a digest too if it is the version last seen here.
+// namedBase returns the version that --from names. If that is a bare number, and is the version last seen here, it adds
+// that version's digest.
 func (w *writer) namedBase() home.Sighting {
 	named := w.flags.base.Sighting
 	if seen, _ := w.LastSeenEver(w.client.Verifier(), w.target); named.Digest.IsZero() && seen.Version == named.Version {
@@ -101,7 +106,9 @@ func (w *writer) namedBase() home.Sighting {
 	return named
 }
 
-// checkBase fails if --from cannot keep its promise for a change that is about to be signed.
+// checkBase refuses a change for which --from could not work. After a rescue, a bare version number may mean another
+// record than the one that was read. And in record format 1, two runs that sign with an agent's key make the same
+// record, and cannot be told apart.
 func (w *writer) checkBase(base home.Sighting, from *record.Record, keys []record.Signer) error {
 	v := w.client.Verifier()
 	isInFile := func(key record.Signer) bool { _, is := key.(record.PrivateKey); return is }
@@ -123,8 +130,9 @@ func (w *writer) checkBase(base home.Sighting, from *record.Record, keys []recor
 	return nil
 }
 
-// outdatesSighting reports whether r, which is saved, was made with --from and has the number of the version that was last seen here.
-// A rescue may have given that one up. Unless r is noted in its place, --from would refuse a change from the home's own write.
+// outdatesSighting reports whether the saved record r, made with --from, has the same version number as the record last
+// seen here. A rescue may have given that record up. r must then be noted in its place, or --from would refuse a change
+// that follows the home's own write.
 func (w *writer) outdatesSighting(r *record.Record) bool {
 	seen, _ := w.LastSeenEver(w.client.Verifier(), r.Name)
 	from := w.flags.base.Version

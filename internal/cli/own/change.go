@@ -14,14 +14,15 @@ import (
 
 const claim, set, transfer, release = owner.Claim, owner.Set, owner.Transfer, owner.Release
 
-// A change is what the words of a command ask for, whichever version the name is at.
+// A change is what a command line asks for, whichever version the name is at.
 type change struct {
 	Verb  owner.Verb
 	Name  string
 	Owner record.Owner // for claim and transfer
 	Data  []byte       // for claim and set
-	// given is whatever else decides the change, besides these fields and the command's arguments: a file's contents before they
-	// were mended, flags, or an editor. If it lacked one, a job would take two changes for one, and call the second saved.
+	// given holds whatever else decides the change, besides these fields and the command's arguments: a file's contents
+	// before they were mended, flags, or an editor. It goes into the change's fingerprint. If anything were missing, a
+	// job would take two different changes for one, and report the second as saved without making it.
 	given []byte
 
 	revise     func(from *record.Record) ([]byte, error)   // gives the Data of a set that works from the name's data
@@ -33,11 +34,11 @@ type change struct {
 	requested  bool                                        // the new owner has signed a request
 	unproven   bool                                        // nothing shows that the new owner can sign
 
-	checksServers bool  // a set meets checkServers just before it is signed, so that a retry is first told its outcome
-	objection     error // what checkServers has against a claim. It counts unless that claim turns out to be saved.
+	checksServers bool  // run checkServers only just before a set is signed, so that a retry is first told its outcome
+	objection     error // the error of checkServers for a claim. It is reported unless that claim turns out to be saved already.
 }
 
-// request adds to a change what the flags and the home directory say.
+// request turns a change into an owner.Change, adding what the flags and the home directory say.
 func (w *writer) request(ch change, keys []record.Signer) owner.Change {
 	if ch.requested || ch.unproven {
 		w.dismissOnTransfer(&ch)
@@ -55,7 +56,8 @@ func (w *writer) request(ch change, keys []record.Signer) owner.Change {
 		},
 		Hold: w.hold,
 	}
-	// A person sees in the editor what an earlier run has done. A script's editor may be sed, which would make its change twice.
+	// A person would see in the editor that an earlier run has made the change. A script's editor may be sed, which
+	// would make it twice, so any change of the data counts as a possible repeat.
 	if ch.showsData && (!w.Attended() || w.settledOne) {
 		request.Resembles = func([]*record.Record) bool { return true }
 	}

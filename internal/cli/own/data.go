@@ -130,8 +130,9 @@ func explainRecords(err error) error {
 	return exit.Errorf(exit.Usage, "%s\nNothing was written. Write zone-file lines, such as '@ A 192.0.2.1' or 'www CNAME @'. Free text goes after a ';'.", shell.Printable(err.Error()))
 }
 
-// checkServers fails if data newly delegates to a server in a .ark name that has no owner, since whoever claimed that name would answer for
-// this one. It does not give such a name away. An included name is checked likewise.
+// checkServers fails if data newly delegates to a server in a .ark name that has no owner, since whoever claimed that
+// name would answer for this one. An included name is checked likewise. The check does not reveal a free name to any
+// server.
 func (a *App) checkServers(ctx context.Context, name string, before, data []byte) error {
 	if err := a.checkInclude(ctx, name, before, data); err != nil {
 		return err

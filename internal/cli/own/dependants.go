@@ -10,15 +10,16 @@ import (
 )
 
 const (
-	// dependantsPatience bounds the search of a home with very many names. A dependant that is missed lapses all the same.
+	// dependantsPatience bounds the search for dependants in a home with very many names. To miss one only loses a
+	// warning.
 	dependantsPatience = 2 * time.Second
 	dependantsShown    = 20
 )
 
-// warnOfDependants names those of the home's names whose name servers or manager will lapse when a name is released.
+// warnOfDependants warns of the home's other names whose name servers or manager will lapse when a name is released.
 func (w *writer) warnOfDependants(released string) {
 	v, deadline := w.client.Verifier(), time.Now().Add(dependantsPatience)
-	known, _ := w.Files(v).Scan("keys") // What cannot be read is only not named.
+	known, _ := w.Files(v).Scan("keys") // A name that cannot be read just gets no warning.
 	var dependants []string
 	more := ""
 	for _, name := range slices.Sorted(maps.Keys(known)) {

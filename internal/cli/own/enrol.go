@@ -68,7 +68,8 @@ func enrolmentLine(signed *record.Record) string {
 	return base64.StdEncoding.EncodeToString(signed.Bytes())
 }
 
-// EnrolmentID returns what claims for the import are signed for, unless it is too late for that.
+// EnrolmentID returns the id for which claims are signed if they are to be imported when a registry is founded. It
+// fails if it is too late for that.
 func (a *App) EnrolmentID() (id record.Digest, _ error) {
 	genesis, err := a.Genesis()
 	if err != nil {

@@ -15,8 +15,9 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// A job is a word that ties runs together. A request's id comes from the job and from what is asked, so one job can
-// have any number of changes, and no change passes for another.
+// A job is a word that ties several runs of a command together, so that they make a change only once. A request's id
+// comes from the job and from what is asked. So one job can have any number of changes, and none is mistaken for
+// another.
 
 var jobWord = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._:+-]{0,99}$`)
 
@@ -31,8 +32,9 @@ func CheckJob(word string) error {
 // RequestOf returns the owner.Change.Request of a job's change.
 func RequestOf(job, fingerprint string) string { return job + " " + fingerprint }
 
-// fingerprint is the same for two changes just if they ask the same. Ids in the registry and in homes rest on it, so it
-// must stay as it is. The text is what the user has given, since another release may mend that into other data.
+// fingerprint identifies what a change asks: it is the same for two changes exactly if they ask the same. Request ids
+// in the registry and in homes are derived from it, so it must never change. It hashes the text as the user gave it,
+// since another release may mend that into other data.
 func fingerprint(ch change, from home.Sighting, text string) string {
 	asked := fmt.Appendln(nil, ch.Verb, ch.Name, from.Version, ch.Owner.Threshold, ch.Owner.Keys, text)
 	if !from.Digest.IsZero() {
@@ -42,8 +44,8 @@ func fingerprint(ch change, from home.Sighting, text string) string {
 }
 
 func (f *writeFlags) registerJob(cmd *cobra.Command) {
-	// --job makes a retry safe for a script that cannot know the version. It is off because a command that is typed twice
-	// is usually meant twice. See journal/request-ids.md.
+	// --job makes a retry safe for a script that cannot know the version. It is optional because a command that is
+	// typed twice is usually meant twice. See journal/request-ids.md.
 	cmd.Flags().StringVar(&f.job, "job", "", "make this change only once, however many runs give this `word`")
 	cmd.MarkFlagsMutuallyExclusive("job", "propose")
 	f.command = cmd
@@ -75,8 +77,8 @@ func (w *writer) requestOfJob(ch change) (string, error) {
 	return RequestOf(w.flags.job, fingerprint(ch, w.flags.base.Sighting, text)), nil
 }
 
-// jobMayHaveClaimed reports whether another run of the command's job can have claimed a name. If none can, a faulty
-// claim is refused at once, and not after the wait for an opening.
+// jobMayHaveClaimed reports whether another run of the command's job can have claimed a name. If not, a faulty claim
+// can be refused at once, without first waiting for the registry to open.
 func (a *App) jobMayHaveClaimed(ctx context.Context, f *claimFlags, name string) (claimed bool) {
 	if !f.has("job") {
 		return false

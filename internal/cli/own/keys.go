@@ -93,8 +93,8 @@ still work without the new passphrase. A forgotten passphrase is a lost key.`,
 	return cmd
 }
 
-// nextPassphrase returns the passphrase that is to replace old, which is empty if the key has none. The variable that has named the old
-// one cannot name the new one too.
+// nextPassphrase returns the passphrase that is to replace old, which is empty if the key has none. If an environment
+// variable has supplied the old one, it cannot supply the new one too.
 func (a *App) nextPassphrase(path, old, file string) (next string, err error) {
 	switch {
 	case file != "":

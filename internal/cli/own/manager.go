@@ -49,7 +49,8 @@ change NAME itself. The line lapses if OTHER is ever released. "ark dismiss" rem
 // appointment returns the change that makes another name's owner the manager.
 func (a *App) appointment(ctx context.Context, name, other string) change {
 	revise := func(from *record.Record) ([]byte, error) { return a.appoint(ctx, from, other) }
-	// The line names the other name's newest version, which may have moved on since an earlier run.
+	// The $INCLUDE line has the other name's newest version, which may have changed since an earlier run. So a retry
+	// must recognise its own result with any version there.
 	recognises := func(from *record.Record, data []byte) bool {
 		include, _ := zone.IncludeOf(name, data)
 		return include.Name == other && bytes.Equal(data, zone.WithInclude(from.Data, include))
@@ -78,7 +79,8 @@ func (a *App) appoint(ctx context.Context, from *record.Record, other string) (d
 	return data, err
 }
 
-// findQuietly does not give away a name that is free.
+// findQuietly looks a name up without revealing it to any server if it is free, since a server could then claim it
+// first. For a free name, the result has no record and no proof.
 func (a *App) findQuietly(ctx context.Context, c *client.Client, name string) (*client.Result, error) {
 	return (&owner.Writer{Registry: c, Claimed: a.unlessKnown(c, c.WasClaimed)}).Lookup(ctx, name)
 }
@@ -105,7 +107,8 @@ Gateways stop serving the manager's records at once, and resolvers forget them w
 			if err != nil {
 				return err
 			}
-			// No flaw in the other lines, and no failure to read the included name, may keep a manager in place.
+			// Dismissing a manager must always work, even if the other lines have flaws, or the included name cannot be
+			// read.
 			revise := func(from *record.Record) ([]byte, error) {
 				data := zone.WithoutInclude(from.Data)
 				a.warnOfRecords(linesOf(zone.Check(name, data)))
@@ -119,8 +122,9 @@ Gateways stop serving the manager's records at once, and resolvers forget them w
 	return cmd
 }
 
-// dismissOnTransfer has a transfer make the manager's records the name's own. The seller has chosen that manager, and could otherwise go on
-// deciding what the buyer's name resolves to. The manager stays if one of the owner's keys does.
+// dismissOnTransfer makes a transfer copy the manager's records into the name's own data, and drop the $INCLUDE line.
+// The seller has chosen that manager, and could otherwise go on deciding what the buyer's name resolves to. The manager
+// stays if one of the owner's keys does.
 func (w *writer) dismissOnTransfer(ch *change) {
 	isKept := func(key record.PublicKey) bool { return slices.Contains(ch.Owner.Keys, key) }
 	ch.revise = func(from *record.Record) ([]byte, error) {
@@ -128,7 +132,7 @@ func (w *writer) dismissOnTransfer(ch *change) {
 		if slices.ContainsFunc(from.Owner.Keys, isKept) {
 			return from.Data, nil
 		} else if !hasManager {
-			return zone.WithoutInclude(from.Data), nil // A line that does not count could come into force later.
+			return zone.WithoutInclude(from.Data), nil // Drop even a line that is not in force, since it could come into force later.
 		}
 		w.Notef("the transfer dismisses the manager, and copies the records of %s", include.Name)
 		data, err := w.absorb(from)
@@ -146,8 +150,9 @@ func (w *writer) dismissOnTransfer(ch *change) {
 // warningPatience bounds a lookup that can only lead to a warning.
 const warningPatience = 5 * time.Second
 
-// checkInclude fails if data has a new $INCLUDE line that is not in force. If that names a version which does not exist yet, whoever came
-// to write it would be the manager. A line that the data before has too never stops a write.
+// checkInclude fails if data has a new $INCLUDE line that is not in force. Such a line may name a version which does
+// not exist yet, and whoever came to write that would be the manager. A line that is also in before never stops a
+// write.
 func (a *App) checkInclude(ctx context.Context, name string, before, data []byte) error {
 	include, ok := zone.IncludeOf(name, data)
 	if !ok {

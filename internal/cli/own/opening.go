@@ -62,8 +62,9 @@ func explainOpening(err error) error {
 	return nil
 }
 
-// keepDraw returns the draw that a claim has lost, or nil if the registry holds none or no lot was shown. It leaves the file for "ark verify
-// --draw". That has the winner's certificate too, since no later one states the lot.
+// keepDraw saves the evidence of a lost draw for "ark verify --draw", and returns the draw for showing. It returns nil
+// if the registry holds no draws, or no lot was shown. The file includes the winner's certificate, since no later
+// certificate states the lot.
 func (w *writer) keepDraw(result *owner.Result) (*shell.DrawView, error) {
 	draw, v := shell.ViewDraw(result.Certified, result.Loser), w.client.Verifier()
 	if draw == nil || v.Roster().Rules.DrawUntil == 0 {

@@ -106,7 +106,8 @@ var headlines = map[owner.Status]string{
 	owner.Lost:      "Lost: another record holds %s version %d. This is the winner's:",
 }
 
-// finish stores the certificate and reports the outcome. Only then is the pending record forgotten.
+// finish stores the certificate and reports the outcome. Only then is the pending record forgotten, so that a crash in
+// between loses neither.
 func (w *writer) finish(result *owner.Result) error {
 	v := w.client.Verifier()
 	w.noteIfOvertaken(result)
@@ -139,7 +140,7 @@ func (w *writer) finish(result *owner.Result) error {
 	return failureOf(change{Name: w.target}, result)
 }
 
-// noteIfOvertaken keeps the owner from taking the version that is shown for the name's present state.
+// noteIfOvertaken tells the owner if the name already has later versions than the one that is shown.
 func (w *writer) noteIfOvertaken(result *owner.Result) {
 	if result.Overtaken {
 		w.Notef("other commands have written to %s since version %d; see \"ark history %[1]s\"", w.target, result.Certified.Record.Version)
@@ -157,7 +158,8 @@ func failureOf(ch change, result *owner.Result) error {
 	return nil
 }
 
-// afterMending says how to get the outcome of a write that could not be stored or printed.
+// afterMending tells the user how to get the outcome of a write that could not be stored or printed, once that fault is
+// mended.
 func (w *writer) afterMending(result *owner.Result) string {
 	needsFrom := result.Status == owner.Saved && w.takesFrom && !w.flags.has("job")
 	if version := result.Certified.Record.Version; needsFrom && version > 1 {

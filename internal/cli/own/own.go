@@ -1,5 +1,5 @@
-// Package own has the commands that make keys, and that claim and change names, at once or through a draft. Package owner carries a write
-// out, and this package adds the flags, the questions and the words.
+// Package own has the commands that make keys, and that claim and change names, at once or through a draft. Package
+// owner carries a write out, and this package adds the flags, the questions and the messages.
 package own
 
 import (

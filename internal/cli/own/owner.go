@@ -61,13 +61,13 @@ type dataFlags struct {
 
 func (f *dataFlags) register(cmd *cobra.Command) {
 	cmd.Flags().StringVarP(&f.file, "file", "f", "", "read the data from a zone `file`, or - for standard input")
-	// --raw lets a name hold any bytes. It is off because a slip in zone-file text would then be saved unnoticed, and not resolve. Give it
-	// for data that is not meant for the DNS. No gain was measured, and no journal entry discusses it.
+	// --raw lets a name hold any bytes. It is off by default because a typing mistake in zone-file text would then be
+	// saved unnoticed, and not resolve. Give it for data that is not meant for the DNS.
 	cmd.Flags().BoolVar(&f.raw, "raw", false, "do not check that the data is zone-file text")
 	cmd.Flags().StringVar(&f.imported, "import", "", "move the records of a DNS provider's zone `file` to the name")
 	cmd.Flags().StringVar(&f.origin, "origin", "", "the `domain` that the imported file is for, if it does not say")
-	// --partial imports what it can. It is off because a record that is left out may break mail or a site. Give it after reading which
-	// records those are. No gain was measured, and no journal entry discusses it.
+	// --partial imports what it can. It is off by default because a record that is left out may break mail or a site.
+	// Give it after reading which records those are.
 	cmd.Flags().BoolVar(&f.partial, "partial", false, "go on with an import that has to leave out records")
 	cmd.MarkFlagsMutuallyExclusive("file", "import")
 }
@@ -151,15 +151,16 @@ func (a *App) ClaimCommand() *cobra.Command {
 		},
 	}
 	f.writeFlags.register(cmd)
-	// --at opens the connections and proves the roster before the stroke. On the simulated clock a new client's claim otherwise left after
-	// 271 to 277 ms (journal/bugs/sealed-for-an-old-roster.md); the gain in a real race was not measured. It is off because most claims
-	// should go at once. Give it for a race that starts at a known time.
+	// --at opens the connections and proves the roster in advance, and sends the claim at the given time. Without it, a
+	// new client's claim leaves only after about 270 ms (on the simulated clock:
+	// journal/bugs/sealed-for-an-old-roster.md). Give it for a race that starts at a known time.
 	cmd.Flags().StringVar(&at, "at", "", "send the claim at this `time`, as 2030-01-01T12:00:00Z or +90s, on connections that are opened beforehand")
 	// --released makes a draft that follows the newest release, however recent. It is off because its lookup shows the name to servers
 	// before the claim is sealed. Give it when a plain draft has lost to a release. See journal/claims-without-a-link.md.
 	cmd.Flags().BoolVar(&f.released, "released", false, "with --propose: look the name up, and follow its release however recent that is")
-	// --from takes back a released name with a claim that may be a repetition, which a blind retry must not do. It is off because its
-	// lookup shows the name to servers before the claim is sealed. Give it when the command asks for it. See the same page.
+	// --from lets a claim that may be a repetition take a released name, which a blind retry must not do. It is off by
+	// default because its lookup shows the name to servers before the claim is sealed. Give it when the command asks
+	// for it. See journal/claims-without-a-link.md.
 	cmd.Flags().Var((*versionFlag)(&f.base.Sighting), "from", "claim a name whose newest `version` is a release")
 	f.registerWait(cmd)
 	cmd.MarkFlagsMutuallyExclusive("at", "wait", "propose")
@@ -190,14 +191,15 @@ func (a *App) SetCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if ch.given = data.inFile; !empty && data.file != os.DevNull { // Nobody names that file by accident.
+			if ch.given = data.inFile; !empty && data.file != os.DevNull { // Nobody names /dev/null by accident, so it is as good as --empty.
 				ch.check = func(from *record.Record) error { return checkNotErased(from, ch.Data, &data) }
 			}
 			return a.write(cmd.Context(), &f, ch)
 		},
 	}
-	// --empty lets a set remove all of a name's records. It is off because a generator that fails leaves empty input, which would take
-	// the name's site and mail down. Give it when that is what you mean. No gain was measured; journal/durable-write.md has the reasoning.
+	// --empty lets a set remove all of a name's records. It is off by default because a generator that fails leaves
+	// empty input, which would take the name's site and mail down. Give it when that is what you mean. See
+	// journal/durable-write.md.
 	cmd.Flags().BoolVar(&empty, "empty", false, "allow the new data to be empty, or a file to have no records; with no data, remove it all")
 	f.register(cmd)
 	f.base.register(cmd)
@@ -206,8 +208,8 @@ func (a *App) SetCommand() *cobra.Command {
 	return cmd
 }
 
-// checkNotErased fails if input that looks like a failed generator's would replace what a version has. That is data with nothing in it,
-// or a file that has no record, perhaps only a heading, when the version has some.
+// checkNotErased refuses to replace a version's data with what looks like the output of a failed generator. That is
+// data with nothing in it, or a file with no record (perhaps only a heading) when the version has some.
 func checkNotErased(from *record.Record, data []byte, f *dataFlags) error {
 	isBlank := func(text []byte) bool { return len(bytes.TrimSpace(text)) == 0 }
 	hasRecords := func(text []byte) bool {
@@ -219,7 +221,7 @@ func checkNotErased(from *record.Record, data []byte, f *dataFlags) error {
 	if hasFile {
 		data = f.inFile // Lines that were typed beside the file must not hide that it is empty.
 	}
-	if f.file != "" && !f.raw { // By the letter, a file with other line ends or curly quotes may have no records.
+	if f.file != "" && !f.raw { // Mend the file first, since other line ends or curly quotes could make it seem to have no records.
 		data, _, _ = compose.Mend(from.Name, nil, data)
 	}
 	switch {

@@ -21,7 +21,8 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// A protection is one run of "ark protect". The transfer is its last write, so until the end one key can run it again.
+// A protection is one run of "ark protect". The transfer to the new keys is its last write, so if it fails before that,
+// the old key alone can run it again.
 type protection struct {
 	*App
 	keyFiles, spares []string
@@ -97,7 +98,7 @@ func (p *protection) run(ctx context.Context, typed string) (err error) {
 	return nil
 }
 
-// plan finds which steps are left, and refuses before anything is made if one of them could not be taken.
+// plan finds which steps are left. If one of them could not be taken, it refuses before anything has been changed.
 func (p *protection) plan(ctx context.Context, c *client.Client) error {
 	current, err := p.read(ctx, c, p.name)
 	switch {
@@ -132,7 +133,8 @@ func (p *protection) plan(ctx context.Context, c *client.Client) error {
 		return err
 	}
 	p.mustClaim, p.mustAppoint = other == nil, other == nil || include.Name != p.manager
-	// Anybody can claim the usual name and give it to this key, with records of their choice. So one that has data is never taken unasked.
+	// Do not adopt a name that already has data, unless the user has chosen it. Anybody can claim the manager's usual
+	// name and give it to this key, with records of their choice.
 	isUsable := other == nil || other.Owner.Equal(current.Owner) && (isChosen || len(other.Data) == 0)
 	if !isUsable {
 		return exit.Errorf(exit.Refused, "nothing was written, since %s has been claimed already. Choose another name for everyday edits with --manager.\n"+
@@ -171,8 +173,9 @@ func (p *protection) confirm() error {
 	return p.Confirm("Your key alone will no longer be able to change it.")
 }
 
-// openKeys makes the spares that are missing, and returns the new owner. Each spare is opened from its file, a new one too: if one could
-// not sign, the name would seem protected, and be lost with the next key.
+// openKeys makes the spare keys that are missing, and returns the new owner. It opens each spare from its file, even a
+// new one, to be sure that it can sign. Otherwise the name could seem protected, and be lost with the next key that is
+// lost.
 func (p *protection) openKeys() (record.Owner, error) {
 	owner, choose := record.Owner{Threshold: 2, Keys: []record.PublicKey{p.key.Public()}}, noPassphrase
 	if p.Attended() {

@@ -62,7 +62,8 @@ func (a *App) addRecords(name string, data []byte, lines []string) ([]byte, erro
 	return data, nil
 }
 
-// removeRecords takes a record that is absent for one that has been removed, so that a script can run twice.
+// removeRecords removes the records that match some patterns. A record that is absent is no error, so that a script can
+// run twice.
 func (a *App) removeRecords(name string, data []byte, patterns []string) ([]byte, error) {
 	for _, pattern := range patterns {
 		if words := strings.Fields(pattern); len(words) > 2 && compose.BeginsWithHost(words[1:]) {
@@ -122,8 +123,9 @@ func (a *App) revisingCommand(cmd *cobra.Command, read lineReader, revise revise
 	return cmd
 }
 
-// recordLines takes each argument for a line, unless the first is one word and the second goes on from it. Then they are the words of a
-// single line, and a text with spaces gets back the quotes that the shell took from it.
+// recordLines turns a command's arguments into lines of a zone file. Usually each argument is a line. But if the first
+// is one word and the second continues it, all are the words of a single line, and a text with spaces gets back the
+// quotes that the shell took from it.
 func recordLines(args []string) []string {
 	if len(strings.Fields(args[0])) != 1 || len(args) > 1 && compose.BeginsWithHost(strings.Fields(args[1])) {
 		return args

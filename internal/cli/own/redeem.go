@@ -55,7 +55,8 @@ The registrar cannot take it back, or help if you lose the key. It is safe to ru
 	return cmd
 }
 
-// readCode takes a transfer code from a file or the terminal. On the command line, every user of the machine could read it.
+// readCode takes a transfer code from a file or the terminal. It is never an argument, which every user of the machine
+// could read.
 func (a *App) readCode(paths []string) (string, error) {
 	if len(paths) > 0 {
 		text, err := files.ReadText(paths[0], files.MaxSmall)
@@ -81,7 +82,7 @@ func (w *writer) redeem(code string, key record.Signer, keepRegistrar bool) erro
 	case current.Owner.Equal(mine):
 	case !current.Owner.CanSign([]record.PublicKey{codeKey.Public()}):
 		return exit.Errorf(exit.Refused, "nothing was written: that is not the transfer code of %s, or its registrar has locked the name", w.target)
-	case keepRegistrar: // This comes first, so that the registrar never sees the name as lost, and keeps its contacts.
+	case keepRegistrar: // The plan is set up before the transfer, so that the registrar never sees the name as lost, and keeps its contacts.
 		data, err := w.planFor(current, current.Owner.Keys[0])
 		if err != nil {
 			return err
@@ -95,7 +96,7 @@ func (w *writer) redeem(code string, key record.Signer, keepRegistrar bool) erro
 			return exit.Errorf(exit.Error, "%s includes its plan, but the certificate cannot be stored: %w\nMend that, and run the same command again", w.target, err)
 		}
 		current = result.Certified.Record
-	default: // The registrar has chosen any manager, and could otherwise go on deciding what the name resolves to.
+	default: // Dismiss any manager. The registrar has chosen it, and could otherwise go on deciding what the name resolves to.
 		taking.revise = w.absorb
 	}
 	w.flags.base.Sighting = home.Sighting{Version: current.Version, Digest: current.Digest()}
@@ -175,9 +176,10 @@ func (w *writer) heldRecord(name string) (*record.Record, error) {
 	return found.Record, nil
 }
 
-// planFor gives a registrar a plan with a name's records, unless it has one, and returns the data with which the name includes the plan.
-// A plan does nothing until it is included, so one that a failure leaves behind is not kept track of. Its certificates are kept,
-// or after a rescue the line would come back without the plan, whose name anybody could then claim.
+// planFor creates a plan with a name's records and gives it to a registrar, unless the name has one already. It returns
+// the data with which the name includes the plan. A plan does nothing until it is included, so one that a failure
+// leaves behind is harmless. The plan's certificates are kept. Otherwise a rescue could restore the $INCLUDE line
+// without the plan, whose name anybody could then claim.
 func (w *writer) planFor(current *record.Record, registrar record.PublicKey) ([]byte, error) {
 	ctx, cancel := w.limit(w.ctx)
 	defer cancel()

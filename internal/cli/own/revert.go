@@ -42,7 +42,7 @@ asks, or without a terminal needs VERSION or --from. The owner always stays as i
 	return cmd
 }
 
-// revert brings back the data of a version or, if that is 0, the data from before its last change.
+// revert brings back the data of a version. If version is 0, it undoes the last change of the data.
 func (a *App) revert(ctx context.Context, f *writeFlags, name string, version uint64) error {
 	keys, err := a.signers(f)
 	if err != nil {
@@ -94,8 +94,8 @@ func revertTarget(history []*record.Record, current *record.Record, version uint
 	return nil, exit.Errorf(exit.Usage, "the data of %s has not changed since it was claimed, so there is nothing to undo. See \"ark history %[1]s\".", current.Name)
 }
 
-// beforeLastChange returns the newest version of a history whose data is not that of the last, or nil. What came before a release may
-// be a stranger's, and is brought back only by its number.
+// beforeLastChange returns the newest version of a history whose data differs from the last version's, or nil. It does
+// not look past a release, since earlier data may be a stranger's. Only a version's number brings that back.
 func beforeLastChange(history []*record.Record) *record.Record {
 	for _, r := range slices.Backward(history) {
 		if r.Released() {
@@ -115,8 +115,8 @@ func endsInUndo(history []*record.Record) bool {
 	return earlier != nil && bytes.Equal(earlier.Data, history[last].Data)
 }
 
-// refuseLapsed fails if an earlier version has a name server whose name has been released and claimed again, and the current version has
-// not. That would count as a new line, and be pinned to the new holder.
+// refuseLapsed refuses to bring back a name server whose own name has been released and claimed again since the earlier
+// version. It would count as a new line, and be pinned to the new holder.
 func (w *writer) refuseLapsed(earlier, current *record.Record) error {
 	ctx, cancel := w.limit(w.ctx)
 	defer cancel()

@@ -21,8 +21,9 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// A Batch makes one kind of change to many names, with the protections and the words of the command for one name. Call Open, Prepare for
-// each row, and Connect, and then the methods of the rows. Different rows may be used at the same time.
+// A Batch makes one kind of change to many names, with the same checks and messages as the command for one name. Call
+// Open, Prepare for each row, and Connect, and then the methods of the rows. Different rows may be used at the same
+// time.
 type Batch struct {
 	Verb owner.Verb
 
@@ -109,7 +110,7 @@ type Row struct {
 // Prepare understands a row, as far as that needs no registry. The row's warnings go to h. The Row is not nil even after an error.
 func (b *Batch) Prepare(h *home.Home, cells Cells) (_ *Row, err error) {
 	r := &Row{batch: b, flags: b.flags, change: change{Verb: b.Verb, Owner: b.owner, unproven: b.isUnproven}}
-	r.flags.yes, r.flags.unshown = true, true // ConfirmAll shows no versions, so a row needs the protection of a run that does not ask.
+	r.flags.yes, r.flags.unshown = true, true // ConfirmAll does not show each name's version, so a row gets the checks against repeats that apply under --yes.
 	a, ch := New(h), &r.change
 	if ch.Name, err = a.OwnedName(cells.Name); err != nil {
 		return r, err
@@ -189,8 +190,8 @@ func (r *Row) AwaitOpening(ctx context.Context) error {
 	return r.batch.app.awaitOpening(ctx, r.batch.client, &r.flags, r.Name())
 }
 
-// otherNames remembers whether each name that rows refer to has been claimed. A thousand delegations usually share their servers, and
-// that private question costs far more than a lookup.
+// otherNames caches whether each name that rows refer to has been claimed. A thousand delegations usually share their
+// servers, and to ask without revealing the name costs far more than a lookup.
 type otherNames struct {
 	histories *zone.Histories
 	answers   sync.Map // of *func() (bool, error), by name
@@ -206,7 +207,7 @@ func (o *otherNames) wasClaimed(name string, ask func() (bool, error)) (bool, er
 }
 
 // CheckOtherNames fails if the row's data depends on a name that has no owner, unless another run of the job has saved
-// the row already. It gives no free name away.
+// the row already. It reveals no free name to a server.
 func (r *Row) CheckOtherNames(ctx context.Context) error {
 	r.writer.Client = r.batch.client
 	objection := r.writer.checkServers(ctx, r.change.Name, nil, r.change.Data)
@@ -233,7 +234,8 @@ func (r *Row) asked() *owner.Change {
 	return r.request
 }
 
-// kept returns a version from the home's certificates. Servers give out histories more slowly than they take writes.
+// kept returns a version from the home's certificates, or nil. That spares a request for history, which servers answer
+// more slowly than they take writes.
 func (r *Row) kept(version uint64) *record.Record {
 	kept, _ := r.writer.KeptRecord(r.batch.client.Verifier(), r.change.Name, version)
 	return kept
@@ -268,7 +270,8 @@ func (b *Batch) ConfirmAll(rows []*Row) error {
 // A Journal is how a caller keeps the outcome of a row in its owner.Entry. Its methods are called with the name's turn
 // held.
 type Journal interface {
-	// Done reports whether another run has done the row. The row then ends with the error, as it does if that is not nil.
+	// Done reports whether another run has done the row. If it has, or if there is an error, the row ends at once with
+	// that error.
 	Done() (bool, error)
 	// Note returns what the entry is to keep beside a result. The error is the one with which the row ends.
 	Note(*owner.Result, error) json.RawMessage

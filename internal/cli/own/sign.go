@@ -86,7 +86,8 @@ func (a *App) signDraft(path string, f signFlags) error {
 	if err := d.sign(keys); err != nil {
 		return err
 	}
-	// Another signer may have written to the file while this one read it or typed, or a new draft may have taken its place.
+	// Lock the folder and read the draft again. Another signer may have written to the file meanwhile, or a new draft
+	// may have taken its place.
 	defer lockFolder(filepath.Dir(path))()
 	if now, err := ReadDrafts(genesis.ID(), path); err != nil {
 		return fmt.Errorf("nothing was signed: %w", err)
@@ -114,8 +115,9 @@ func (a *App) signDraft(path string, f signFlags) error {
 	return nil
 }
 
-// lockFolder keeps two signers from writing at the same moment. They hold the lock only briefly, so after a few seconds the holder is
-// some other program, and the draft is signed without it. So it is on a file system that has no locks.
+// lockFolder keeps two signers from writing at the same moment. Signers hold the lock only briefly. So if it is still
+// taken after a few seconds, some other program has it, and the draft is signed without it. The same goes for a file
+// system that has no locks.
 func lockFolder(path string) (unlock func() error) {
 	for deadline := time.Now().Add(5 * time.Second); ; time.Sleep(10 * time.Millisecond) {
 		dir, err := disk.OpenDir(path)
@@ -138,8 +140,9 @@ func signedSubject(v *cert.Verifier, key record.Signer, version uint64) string {
 	return fmt.Sprintf("%v %v %d ", v.ID(), key.Public(), version)
 }
 
-// signedNotes returns the notes of one of some keys. An offline machine may keep no home between boots, and a key may be on a medium that
-// cannot be written. Either note is enough.
+// signedNotes returns the paths of the two notes of what a key has signed: one in the home, and one beside the key's
+// file. An offline machine may keep no home between boots, and a key may be on a medium that cannot be written, so
+// either note is enough.
 func (a *App) signedNotes(v *cert.Verifier, keyFiles []string, i int) []string {
 	keyFile := append(keyFiles, a.DefaultKey())[i]
 	if target, err := filepath.EvalSymlinks(keyFile); err == nil {
@@ -148,8 +151,9 @@ func (a *App) signedNotes(v *cert.Verifier, keyFiles []string, i int) []string {
 	return []string{strings.TrimSuffix(keyFile, ".key") + ".signed", a.RegistryPath(v, "signed")}
 }
 
-// RivalDraft finds a draft of a roster's version that one of some keys has signed last, and returns its short fingerprint and the note that
-// shows it. It passes over the drafts whose fingerprints are given, short or whole, and returns no fingerprint if there is no other.
+// RivalDraft looks for a different draft of a roster's version that one of some keys has last signed. It returns that
+// draft's short fingerprint, and the note that shows it. It ignores the drafts whose fingerprints, short or whole, are
+// in except. The fingerprint is "" if there is none.
 func (a *App) RivalDraft(v *cert.Verifier, version uint64, keyFiles []string, keys []record.Signer, except ...string) (fingerprint, note string, _ error) {
 	for i, key := range keys {
 		for _, note := range a.signedNotes(v, keyFiles, i) {

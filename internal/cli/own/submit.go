@@ -66,9 +66,9 @@ func (a *App) submitDrafts(ctx context.Context, paths []string, f *writeFlags) e
 	})
 }
 
-// finishFirstClaim reports the outcome of a drafted version 1, in the light of the name's present state. A draft is
-// made without a lookup, so the same claim may have been saved long ago. That counts only if the name is still as it
-// asks.
+// finishFirstClaim reports the outcome of a drafted version 1. A draft is made without a lookup, so an identical claim
+// may have been saved long ago, and the name may have changed since. So it looks the name up, and counts such a claim
+// as a success only if the name is still as the draft asks.
 func (w *writer) finishFirstClaim(d *draft, result *owner.Result) error {
 	const again = "Run the same command again. That is safe."
 	isTwin := result.Status == owner.Duplicate

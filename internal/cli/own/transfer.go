@@ -60,9 +60,9 @@ If the name goes to somebody else, its manager is dismissed, and the manager's r
 	f.registerIrreversible(cmd)
 	to.register(cmd, "to", "the new owner")
 	cmd.Flags().StringArrayVar(&requests, "request", nil, "the recipient's `file` from \"ark request\"; repeat for copies signed by different keys")
-	// --unproven spares the recipient the step of "ark request". It is off because a name that goes to a key which nobody holds, such as
-	// one that has been lost, is gone for good. Give it for a cold key that you have tested yourself. No gain was measured;
-	// journal/durable-write.md has the reasoning.
+	// --unproven spares the recipient the step of "ark request". It is off by default because a name that goes to a key
+	// which nobody holds, such as one that has been lost, is gone for good. Give it for a cold key that you have tested
+	// yourself. See journal/durable-write.md.
 	cmd.Flags().BoolVar(&unproven, "unproven", false, "with --to: go on although nothing here shows that anybody holds the new owner's keys")
 	cmd.MarkFlagsOneRequired("to", "request")
 	cmd.MarkFlagsMutuallyExclusive("to", "request")
@@ -70,8 +70,8 @@ If the name goes to somebody else, its manager is dismissed, and the manager's r
 	return cmd
 }
 
-// recipient returns the owner that --to names, and whether too few of its keys are at hand to show that it can sign. That is an
-// error unless it is allowed.
+// recipient returns the owner that --to names. unproven means that too few of that owner's private keys are at hand to
+// show that it can sign, which is an error unless allowUnproven is set.
 func (a *App) recipient(f *writeFlags, to *ownerFlags, allowUnproven bool) (_ record.Owner, unproven bool, _ error) {
 	recipient, err := to.owner(nil)
 	if err != nil {
@@ -95,7 +95,7 @@ func (a *App) recipient(f *writeFlags, to *ownerFlags, allowUnproven bool) (_ re
 			atHand = append(atHand, key)
 		}
 	}
-	if recipient.Threshold > len(recipient.Keys) || recipient.CanSign(atHand) { // The first is refused later, for a better reason.
+	if recipient.Threshold > len(recipient.Keys) || recipient.CanSign(atHand) { // An impossible threshold is refused later, with a clearer message.
 		return recipient, false, nil
 	}
 	if !allowUnproven {
@@ -138,8 +138,8 @@ func (a *App) ReleaseCommand() *cobra.Command {
 
 func (f *writeFlags) registerIrreversible(cmd *cobra.Command) {
 	f.base.register(cmd)
-	// --yes lets a script transfer or release a name with no terminal. It is off because neither can be undone. Give it only where the name
-	// and the new owner have been checked already. No gain was measured; journal/cli.md says why these two commands ask.
+	// --yes lets a script transfer or release a name with no terminal. It is off by default because neither can be
+	// undone. Give it only where the name and the new owner have been checked already.
 	cmd.Flags().BoolVarP(&f.yes, "yes", "y", false, "do not ask")
 }
 

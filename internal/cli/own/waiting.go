@@ -41,8 +41,8 @@ func parseMoment(text string, now time.Time) (time.Time, error) {
 	return at, nil
 }
 
-// storeAhead is how long before its time a claim is put on disk. Until then an interrupted command leaves nothing pending,
-// which the next would send at once.
+// storeAhead is how long before the time of --at a claim is put on disk. If it were stored sooner, an interrupted
+// command would leave it pending, and the next command would send it too early.
 const storeAhead = 500 * time.Millisecond
 
 // connectAhead is how long before its time a claim's connections are opened. Much earlier, and they would be closed as idle.
@@ -77,7 +77,7 @@ func (w *writer) hold(ctx context.Context, store func() error) error {
 
 // sleepUntil looks at the clock each second, since a timer stands still while the machine is suspended.
 func sleepUntil(ctx context.Context, t time.Time, clock func() time.Time) error {
-	for t = t.Round(0); clock().Before(t); { // Rounding has the times compared by the wall clock.
+	for t = t.Round(0); clock().Before(t); { // Round(0) drops the monotonic reading, so that the times are compared by the wall clock.
 		select {
 		case <-time.After(min(t.Sub(clock()), time.Second)):
 		case <-ctx.Done():
@@ -87,8 +87,9 @@ func sleepUntil(ctx context.Context, t time.Time, clock func() time.Time) error 
 	return nil
 }
 
-// withTimeoutFrom returns a context that ends a timeout after the clock has reached start. One timer for both would end it before
-// start if the clock were set back meanwhile, and much too late after a suspension.
+// withTimeoutFrom returns a context that ends a timeout after the clock has reached start. It waits for the two
+// separately. One timer for both would fire before start if the clock were set back meanwhile, and much too late after
+// a suspension.
 func withTimeoutFrom(ctx context.Context, start time.Time, timeout time.Duration, clock func() time.Time) (context.Context, context.CancelFunc) {
 	if !clock().Before(start) {
 		return context.WithTimeout(ctx, timeout)

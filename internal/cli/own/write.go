@@ -63,8 +63,8 @@ func (a *App) write(ctx context.Context, f *writeFlags, ch change) error {
 	return a.writing(ctx, ch.Name, f, func(w *writer) error { return w.carryOut(ch, keys) })
 }
 
-// A writer is one command's write to one name. Package owner carries the write out, and the writer adds what is the command line's
-// own: the questions, the files of the home directory, the words and the exit codes.
+// A writer is one command's write to one name. Package owner carries the write out, and the writer adds what belongs to
+// the command line: the questions, the files of the home directory, the messages and the exit codes.
 type writer struct {
 	*App
 	ctx    context.Context // ends only when the command is interrupted; see limit
@@ -88,8 +88,8 @@ func (a *App) isPending(name string) bool {
 	return pending != nil
 }
 
-// limit applies --timeout to one wait for the registry. The wait for a person does not count, and neither does the wait for the
-// name's turn, or the last of many commands would fail for no fault of the registry's.
+// limit applies --timeout to one wait for the registry. The wait for a person does not count. Nor does the wait for the
+// name's turn, or the last of many commands on one name would time out through no fault of the registry's.
 func (a *App) limit(ctx context.Context) (context.Context, context.CancelFunc) {
 	return withTimeoutFrom(ctx, a.claimAt, a.Timeout, time.Now)
 }
@@ -127,7 +127,7 @@ func (a *App) writing(ctx context.Context, name string, f *writeFlags, write fun
 			return err
 		}
 		switch err = w.explain(write(w)); {
-		case exit.Of(err) != exit.Unavailable: // That code says that nothing has changed.
+		case exit.Of(err) != exit.Unavailable: // Only Unavailable needs a second look, as it promises that nothing has changed.
 		case w.settledOne:
 			return exit.Errorf(exit.Unknown, "outcome unknown: an earlier write is saved, but this run has not been carried out.\n(%v)", err)
 		case f.has("job"):
@@ -138,7 +138,8 @@ func (a *App) writing(ctx context.Context, name string, f *writeFlags, write fun
 	})
 }
 
-// unlessKnown spares a private question about a name that the home directory shows to have been claimed.
+// unlessKnown wraps ask, which finds out whether a name has been claimed without revealing it. That is costly, so it is
+// skipped if the home directory shows that the name has been.
 func (a *App) unlessKnown(c *client.Client, ask func(context.Context, string) (bool, error)) func(context.Context, string) (bool, error) {
 	return func(ctx context.Context, name string) (bool, error) {
 		if a.ShowsClaimed(c.Verifier(), name) {
@@ -218,14 +219,15 @@ func (w *writer) carryOut(ch change, keys []record.Signer) (err error) {
 	return w.finish(result)
 }
 
-// noteAttempt tells the home of a name that a change has made the user's, or may have.
+// noteAttempt adds a name to the home's list of the user's names, if a change has made it the user's, or may have.
 func (w *writer) noteAttempt(ch change, keys []record.Signer, result *owner.Result, err error) {
 	if errors.Is(err, client.ErrOutcomeUnknown) || err == nil && result.Status != owner.Lost {
 		w.NoteMine(w.client.Verifier(), ch.Name, record.PublicKeys(keys))
 	}
 }
 
-// lostToNoRival returns why a claim has not got its name, if there is no rival behind that.
+// lostToNoRival explains a claim that has not got its name for some other reason than a rival's claim. Otherwise it
+// returns nil.
 func lostToNoRival(ch change, result *owner.Result) error {
 	switch holder := result.Certified.Record; {
 	case ch.Verb != claim || result.Status != owner.Lost:

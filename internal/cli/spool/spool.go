@@ -1,7 +1,7 @@
 // Package spool keeps a server from waiting for whoever reads its output.
 //
-// A reader that stalls lets the pipe fill, and then holds up each goroutine that logs. If all operators sent their logs to one
-// service, that service could so stop the registry. Lines are worth less than that, so those that find no room are dropped.
+// A reader that stalls lets the pipe fill, and then holds up each goroutine that logs. If all operators sent their logs
+// to one service, that service could thus stop the registry. So lines that find no room are dropped.
 package spool
 
 import (

@@ -20,11 +20,12 @@ import (
 const (
 	accountFormat = "ark/epp-account/1"
 
-	// RFC 5730 allows passwords of 6 to 16 characters. A new one must be longer than its least.
+	// RFC 5730 allows passwords of 6 to 16 characters. The gateway asks for more than that minimum of a new one.
 	leastPassword, leastNewPassword, maxPassword = 6, 12, 16
 
-	// Each client certificate may fail to log in failureBurst times, and then once in each failureInterval. Failures are counted by the
-	// certificate, since a thief could change address, and a count for the whole account would let a thief lock the others out.
+	// Each client certificate may fail to log in failureBurst times, and then once in each failureInterval. Failures
+	// are counted by certificate. A count by address would let a thief change address, and a count for the whole
+	// account would let a thief lock the registrar out.
 	failureBurst    = 10
 	failureInterval = time.Minute
 )
@@ -40,7 +41,7 @@ type account struct {
 
 	mu       sync.Mutex
 	accepted []byte                   // the SHA-256 of the password, once it has passed, so that 2,000 sessions need one slow hash
-	failures map[string]*rate.Limiter // by the public key of a certificate that has been let in, which bounds it
+	failures map[string]*rate.Limiter // by a certificate's public key. Only accepted certificates get here, which bounds the map.
 }
 
 func readAccount(dir string) (*account, error) {
@@ -96,7 +97,8 @@ func (a *account) store(hash string) error {
 	return files.WriteJSON(privately, a.path, &account{Format: a.Format, ID: a.ID, Hash: hash})
 }
 
-// undoChange follows a failed change of password. Its file may be in place all the same, and would take effect at the next start.
+// undoChange restores the old password's file after a failed change. The new file may be in place despite the error,
+// and would take effect at the next start.
 func (a *account) undoChange() error {
 	var found account
 	if files.ReadJSON(a.path, &found) == nil && found.Hash == a.Hash {

@@ -5,8 +5,8 @@ import "sync"
 // maxLateWrites bounds the writes of one class that go on after their commands have been answered with "action pending".
 const maxLateWrites = 10_000
 
-// A class is a set of writes that wait for the same reasons: claims for an allowance or a draw, and all for a shard that is down.
-// Each has a limit of its own, so that one which is stuck keeps no other out.
+// A class is a set of writes that wait for the same reasons. Claims may wait for an allowance or a draw, and any write
+// for its shard. Each class has a limit of its own, so that one which is stuck does not keep the others out.
 type class struct {
 	shard   *shard
 	isClaim bool
@@ -23,7 +23,8 @@ type backlog struct {
 	taken  map[class]int
 }
 
-// add reports whether there was room. There always is for a resumed write, although the gateway may have had more room when it took that.
+// add puts a write into the backlog, and reports whether there was room. A resumed write is always taken, even if the
+// gateway now has less room than when it accepted that write.
 func (b *backlog) add(w *write, c class) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()

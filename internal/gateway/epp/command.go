@@ -18,7 +18,8 @@ type command struct {
 	ctx context.Context
 	now time.Time
 	id  transaction
-	// fingerprint is the same for a command that is sent again, and zero for one that has no clTRID.
+	// fingerprint identifies the command, so that one which is sent again can be recognised. It is zero if the command
+	// has no clTRID.
 	fingerprint record.Digest
 
 	verb, object, extension *field // as <create>, <domain:create> and <extension>
@@ -110,8 +111,8 @@ func checked(prefix, tag string, asked, reasons []string) *reply {
 	return done(data)
 }
 
-// edited returns a set without some items, and then with others. To remove what is not there is refused, since it is most likely a slip
-// that leaves in place what was meant to go.
+// edited returns a set with some items removed, and then others added. It refuses to remove an item that is not there.
+// That is most likely a typing mistake, which would leave in place what was meant to go.
 func edited[T comparable](items, removed, added []T) ([]T, error) {
 	for _, item := range removed {
 		if !slices.Contains(items, item) {

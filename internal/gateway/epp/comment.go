@@ -25,7 +25,8 @@ func commentOf(data []byte, key record.PublicKey, id string) (found *note) {
 	return found
 }
 
-// moveComments has each of a shard's domains with any facts read again, which writes its memo. It does that once.
+// moveComments marks each of a shard's domains that has a note to be read again, which moves the note to its memo. It
+// does that once.
 func (s *Server) moveComments(sh *shard) error {
 	if isDone, err := fetch[bool](s.store, sh.in(commentsMoved)); isDone != nil || err != nil || !s.hasMemos() {
 		return err

@@ -22,8 +22,8 @@ import (
 // databases, on two disks. Each transaction goes to both, and both are synced before a reply. At a start, one that is
 // behind the other, since it is empty or from a backup, is replaced by a copy of the other.
 
-// A run is one start of the gateway. Each database counts the transactions of every run that it has had. So one has all
-// that another has, exactly if it has got as far in the other's last run.
+// A run is one start of the gateway. Each database counts its transactions for every run that it has taken part in. One
+// database has all that another has exactly if it has as many transactions of the other's last run.
 type run struct {
 	id      string
 	commits uint64
@@ -67,7 +67,8 @@ func (r *replica) open() (err error) {
 		Logger: quietLogger{pebble.DefaultLogger},
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // Most reads are of keys that are not there.
-	// Pebble repeats a failed flush for ever and with no pause, even within Open.
+	// Catch the errors of background work, since Pebble retries a failed flush for ever and with no pause, even within
+	// Open.
 	options.EventListener = &pebble.EventListener{BackgroundError: func(err error) {
 		if errors.As(err, new(syscall.Errno)) && !errors.Is(err, fs.ErrNotExist) {
 			options.Logger.Fatalf("%s cannot be written: %v", r.path, err)
@@ -88,7 +89,7 @@ func (r *replica) close() error {
 	return db.Close()
 }
 
-// number gives a database of an older format its first run, by which its copy will be known.
+// number records a first run in a database of an older format, so that it can be compared with its copy.
 func (r *replica) number() error {
 	t := &tx{batch: r.NewIndexedBatch()}
 	defer t.batch.Close()

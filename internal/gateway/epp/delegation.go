@@ -58,7 +58,7 @@ func readDS(parent *field) []ds {
 	})
 }
 
-// learn makes the domain agree with the records that it publishes.
+// learn updates the domain's fields to agree with the DNS records that it publishes.
 func (d *domain) learn(records zone.Records) {
 	d.learnDelegation(records)
 	for _, server := range d.Servers {
@@ -68,7 +68,7 @@ func (d *domain) learn(records zone.Records) {
 	}
 }
 
-// learnDelegation is the part of learn that makes no host. Name servers that are published displace a hold.
+// learnDelegation is the part of learn that creates no host. If name servers are published, any hold has ended.
 func (d *domain) learnDelegation(records zone.Records) {
 	switch servers := records.Set(d.Name+".", dns.TypeNS); {
 	case len(servers) > 0:
@@ -82,7 +82,8 @@ func (d *domain) learnDelegation(records zone.Records) {
 		d.Servers, d.DS = nil, nil
 	}
 	for name, h := range d.Hosts {
-		// The records have IPv4 first. Another order is no change, and must not void the receipt of the host's last command.
+		// Compare the addresses as sets, since the records list IPv4 first. A mere change of order must not void the
+		// receipt of the host's last command.
 		published := each(records.Addresses(name+"."), addressOf)
 		if d.publishes(name) && len(without(published, h.Addresses))+len(without(h.Addresses, published)) > 0 {
 			h.Addresses = published
@@ -109,15 +110,16 @@ func (d *domain) wouldPublish(host string) bool {
 	return len(d.Servers) == 0 || slices.Contains(d.Servers, host)
 }
 
-// rewrite returns the data of a domain that was as before, changed to publish what the domain now has. Records that EPP knows nothing of,
-// comments and TTLs stay as they are.
+// rewrite returns data, changed to publish what the domain now has instead of what it had in before. Comments, TTLs and
+// records that EPP knows nothing of stay as they are.
 func (d *domain) rewrite(data []byte, before *domain) ([]byte, error) {
 	had, _ := zone.Parse(d.Name, data)
 	want, err := d.withoutHold(had, before)
 	if err != nil {
 		return nil, refuse(badValue, "%v", err)
 	}
-	// A record that is held back is judged when it is added, or it would stop the later command that publishes it.
+	// Check the records as if there were no hold. A bad one must be refused when it is added, or it would block the
+	// later command that lifts the hold.
 	wanted, _ := before.withoutHold(had, before)
 	flaw := compose.CheckResolvable(want, d.Name, wanted)
 	want = slices.DeleteFunc(want, func(rr dns.RR) bool {
@@ -133,7 +135,8 @@ func (d *domain) rewrite(data []byte, before *domain) ([]byte, error) {
 	return rewritten, nil
 }
 
-// withoutHold returns the records that the domain would publish if it held none back, given those that it had when it was as before.
+// withoutHold returns the records that the domain would publish if none were held back. had are the records that it
+// published in the state before.
 func (d *domain) withoutHold(had zone.Records, before *domain) (zone.Records, error) {
 	all := slices.DeleteFunc(slices.Clone(had), func(rr dns.RR) bool { return d.governs(rr.Header()) || before.governs(rr.Header()) })
 	for _, rr := range d.records() {

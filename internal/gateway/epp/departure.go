@@ -6,9 +6,9 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// A departure is a domain that the ledger has shown to be gone. It is set aside, since in two cases its stay has not
-// ended. The gateway cannot tell a sale from a move to the registrar's next key, with which it may later be started.
-// And "ark submit" may put back a record that a rescue has left out.
+// A departure is a domain that the ledger shows the registrar to have lost. Its stored details are kept, because it may
+// come back in two ways. What looks like a sale may be a move to the registrar's next key, with which the gateway is
+// later started. And "ark submit" may put back a record that a rescue has left out.
 type departure struct {
 	Domain *domain      `json:"domain"`
 	To     record.Owner `json:"to,omitzero"`
@@ -26,7 +26,7 @@ func (v *view) departure() departure {
 	return left
 }
 
-// takeBack stores again the domains that have departed to the gateway's new key, just as if it had not seen them go.
+// takeBack restores the departed domains that went to the gateway's new key, as if they had never left.
 func (t *tx) takeBack(newKey record.PublicKey) {
 	for _, k := range t.under(departures) {
 		if left := get[departure](t, k); left != nil && slices.Contains(slices.Concat(left.To.Keys, left.PlanTo.Keys), newKey) {
@@ -36,7 +36,8 @@ func (t *tx) takeBack(newKey record.PublicKey) {
 	}
 }
 
-// renewed returns the departed domain whose very record is back in the ledger, or nil.
+// renewed returns the departed domain whose last known record is r, and so is back in the ledger. Otherwise it returns
+// nil.
 func (t *tx) renewed(r *record.Record) *domain {
 	if left := get[departure](t, departures.of(r.Name)); left != nil && left.Domain.Digest == r.Digest() {
 		return t.returning(left)

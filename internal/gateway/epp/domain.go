@@ -19,21 +19,23 @@ type domain struct {
 	Registrant  string    `json:"registrant,omitempty"`
 	Contacts    []role    `json:"contacts,omitempty"`
 
-	// The ledger has the last word on these three. They are kept for the times when it cannot serve them: during a clientHold, for DS
-	// records while there is no server, and for a host that the domain itself does not use.
+	// Servers, DS and Hosts normally just mirror the ledger's records. They are stored because the records cannot
+	// always show them: during a clientHold, for DS records while there is no server, and for a host that the domain
+	// itself does not use.
 	Servers []string        `json:"servers,omitempty"`
 	DS      []ds            `json:"ds,omitempty"`
 	Hosts   map[string]host `json:"hosts,omitempty"` // those that lie in the domain
 
-	// Tenures are those to which the servers in other .ark names are pinned, by those names. A hold must not forget
-	// them, or its end would hand the domain to whoever has claimed such a name meanwhile.
+	// Tenures has, for each other .ark name in which a server lies, the tenure that the server is pinned to. They must
+	// outlast a hold, or its end would hand the domain to whoever has claimed such a name meanwhile.
 	Tenures map[string]record.Tenure `json:"tenures,omitempty"`
 
 	// Code is the public key of the transfer code. The record names it too, except during a clientTransferProhibited.
 	Code *record.PublicKey `json:"code,omitempty"`
 	// Shown has the text of Code, if that was set under Config.ShowCodes.
 	Shown shownCode `json:"shown,omitzero"`
-	// MayBeSpare is set if the store has no memory of setting Code. That key may then be one that was added by hand, for recovery.
+	// MayBeSpare is set if the store has no record of setting Code. That key may then be no transfer code, but a spare
+	// key that was added by hand for recovery.
 	MayBeSpare bool `json:"may_be_spare,omitempty"`
 
 	// HasOldNote is set while the ledger's note may be older than these facts: there was no room for a newer one,
@@ -45,7 +47,8 @@ type domain struct {
 	// Version and Digest are those of the name's newest record that the gateway has taken account of.
 	Version uint64        `json:"version"`
 	Digest  record.Digest `json:"digest"`
-	// IsDated is set if that record is of a command on the domain, so that its dates need not be proven by the ledger.
+	// IsDated is set if that record came from a command on the domain, so that the store has its date and need not ask
+	// the ledger.
 	IsDated bool `json:"is_dated,omitempty"`
 	// Plan is the name that holds the domain's records, if that is another, and PlanDigest is its Digest.
 	Plan       string        `json:"plan,omitempty"`
@@ -81,7 +84,8 @@ func (d *domain) contactIDs() []string {
 	return ids
 }
 
-// uses returns the keys that lead from a domain's contacts, servers and plan to the domain, which may be nil.
+// uses returns the store's index entries that lead from a domain's contacts, servers and plan to the domain. d may be
+// nil.
 func (d *domain) uses() []key {
 	if d == nil {
 		return nil
@@ -140,8 +144,9 @@ func (t *tx) setDomain(name string, after *domain) {
 	}
 }
 
-// domainFrom returns a copy of a stored domain, as one of the gateway's key. If that is nil, the domain is coming to the gateway with some
-// records, and begins with the hosts that were made in it while it was another's.
+// domainFrom returns a copy of a stored domain, marked as held by the gateway's key. If stored is nil, the domain is
+// new to the gateway. It then starts with the given records, and with the hosts that were created in it while it was
+// another registrar's.
 func (s *Server) domainFrom(stored *domain, name string, records zone.Records) (*domain, error) {
 	if stored != nil {
 		d := stored.clone()
@@ -160,14 +165,15 @@ func (s *Server) domainFrom(stored *domain, name string, records zone.Records) (
 	})
 }
 
-// takeInHosts leaves a new domain with the only copy of its hosts.
+// takeInHosts removes the separate entries of a new domain's hosts, which are now stored in the domain.
 func (t *tx) takeInHosts(d *domain) {
 	for name := range d.Hosts {
 		t.remove(hostKey(name))
 	}
 }
 
-// leaveHosts keeps the ids and statuses of a departed domain's hosts, if other domains still use them. A host that no command has made or changed has neither.
+// leaveHosts stores a departed domain's hosts separately, with their ids and statuses, if other domains still use them.
+// It skips a host that no command has made or changed, which has neither.
 func (t *tx) leaveHosts(d *domain) {
 	for name, h := range d.Hosts {
 		if h.ROID != "" && t.otherUser(usesOfHost(name), d.Name) != "" {

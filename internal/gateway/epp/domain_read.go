@@ -52,7 +52,8 @@ func (c *command) checkDomains() (*reply, error) {
 			names, places = append(names, name), append(places, i)
 		}
 	}
-	// The store is read first, or a create that ended during the lookup could be missed by both.
+	// Read the store before the ledger. The other way round, a create that finished between the two reads would be in
+	// neither.
 	err = c.store.do(func(t *tx) error {
 		for i, place := range places {
 			if get[write](t, writes.of(names[i])).isClaim() {
@@ -141,7 +142,8 @@ func (c *command) showDomain() (*reply, error) {
 	return r, nil
 }
 
-// serverStatuses says what the registrar cannot do to a name of its customer's own. It adds a hold, which may be nil.
+// serverStatuses returns the statuses that say what the registrar cannot do to a name which its customer owns. It adds
+// hold, unless that is nil.
 func (v *view) serverStatuses(pending *write, hold *node) (statuses []*node) {
 	if !v.domain.Owned && (pending == nil || pending.Transfer == nil) { // RFC 5731 forbids this status beside pendingTransfer.
 		statuses = append(statuses, statusNode("serverTransferProhibited", "Only its owner's own keys can transfer this name."))

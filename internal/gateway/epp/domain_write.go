@@ -67,7 +67,8 @@ func (d *domain) edit(removed, added parts, now time.Time) (err error) {
 		return err
 	}
 	for _, s := range removed.servers {
-		// Software that knows no host objects has no other way to delete one. Nor can it set a status, which must not be lost like this.
+		// Removing a <hostAttr> deletes its host, since software that knows no host objects has no other way to do
+		// that. A host with a status stays, since such software cannot have set it.
 		if !s.isObject && !s.isShared && len(d.Hosts[s.name].Statuses) == 0 && !slices.Contains(d.Servers, s.name) {
 			delete(d.Hosts, s.name)
 		}
@@ -89,8 +90,9 @@ func (d *domain) edit(removed, added parts, now time.Time) (err error) {
 	return nil
 }
 
-// references returns a write's check that a domain's contacts and its added servers exist, and are not being deleted. It must be called
-// before the servers' names are looked up, so that the check finds a delete that began after the lookup and has ended already.
+// references returns a check that a domain's contacts and its added servers exist, and are not being deleted. It must
+// be called before the servers' names are looked up. It notes the deletions so far, so that the check also catches one
+// that begins and ends after the lookup.
 func (s *Server) references(d *domain, added parts) func(*tx) error {
 	lastDeletions := func(t *tx) []string {
 		return each(added.servers, func(s server) string { return *cmp.Or(get[string](t, deletions.of(parentOf(s.name))), new(string)) })
@@ -147,7 +149,8 @@ func (c *command) createDomain() (*reply, error) {
 	if notice != "" {
 		r.Detail += ". " + notice
 	}
-	// Software from before RFC 9154 must send some password with every create. As a transfer code, a weak one would give the name away.
+	// Ignore a weak password, and say so. Software from before RFC 9154 must send one with every create, and as a
+	// transfer code it would give the name away.
 	if err := c.checkCode(code); code != "" && err != nil {
 		code, r.Detail = "", r.Detail+". The domain has no transfer code, since "+err.Error()
 	}
@@ -243,7 +246,8 @@ func (c *command) updateDomain() (*reply, error) {
 	})
 }
 
-// keepStrayAddresses gives each added server that brings no addresses those that its name has already. It refuses one that would lose any.
+// keepStrayAddresses protects addresses that were published for a host outside EPP. An added server that brings no
+// addresses is given those. One that brings others, and would lose some, is refused.
 func (v *view) keepStrayAddresses(servers []server) error {
 	for i, s := range servers {
 		if len(s.addresses) == 0 {
@@ -273,7 +277,8 @@ func (c *command) markShared(servers []server, readded []string, name string) er
 	return nil
 }
 
-// deleteDomain releases a name of the registrar's. Of a customer's own name it releases the plan, which ends the registrar's service.
+// deleteDomain releases a name that the registrar owns. If the customer owns the name, it releases the name's plan
+// instead, which ends the registrar's service.
 func (c *command) deleteDomain() (*reply, error) {
 	name := c.object.one("name").domainName()
 	if err := c.check(); err != nil {
@@ -295,7 +300,8 @@ func (c *command) deleteDomain() (*reply, error) {
 		if err := v.domain.unless(clientDeleteProhibited); err != nil {
 			return nil, err
 		}
-		// Every domain that has a name server in it would lose that for good, even one that no command has named.
+		// Refuse if another domain has a name server in this one, which it would lose for good. That includes domains
+		// that no command has named, and so are not in the store.
 		if user, err := c.sightedUser(name); err != nil || user != "" {
 			return nil, cmp.Or(err, errServesAnother(name, user))
 		}

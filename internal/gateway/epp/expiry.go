@@ -42,8 +42,8 @@ func (f *field) months(byDefault int) int {
 	return count
 }
 
-// renewDomain moves the nominal date. One that names another date than the present one succeeds and moves nothing, since it may be
-// a repeat, and nothing depends on the date.
+// renewDomain moves the nominal date of expiry. If the command names another date than the current one, it succeeds and
+// moves nothing. It may be a repeat, and nothing depends on the date.
 func (c *command) renewDomain() (*reply, error) {
 	name, months := c.object.one("name").domainName(), c.object.maybe("period").months(12)
 	current := c.object.maybe("curExpDate").token()

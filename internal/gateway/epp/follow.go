@@ -17,8 +17,8 @@ const followedAtOnce = 512
 // feedLag is how long an update, which is saved ahead of the log, usually takes to reach the feed.
 const feedLag = 3 * time.Second
 
-// follow reads a shard's feed of changes for as long as the server runs. It only makes marks in the store, for news.go
-// and sightings.go, so no name can hold it up.
+// follow reads a shard's feed of changes for as long as the server runs. It only notes in the store which names need
+// attention, for news.go and sightings.go, so no slow name can hold it up.
 func (s *Server) follow(sh *shard) {
 	settle := sync.OnceFunc(func() { close(sh.settled) })
 	for started, failing := time.Now(), false; s.life.Err() == nil; {
@@ -57,7 +57,8 @@ func (s *Server) followOnce(sh *shard) (more bool, _ error) {
 	} else if cursor == nil {
 		return true, s.startFollowing(sh)
 	}
-	// The client gives up by itself when nothing arrives. A command's timeout could be too short for any batch to cross a slow link.
+	// Use no timeout, since a command's could be too short for a batch to cross a slow link. The client gives up by
+	// itself when nothing arrives.
 	records, next, err := s.cfg.Client.ChangesIn(s.life, sh.number, *cursor)
 	if errors.Is(err, client.ErrCursorLost) {
 		return true, s.startFollowing(sh)
@@ -79,8 +80,9 @@ func (s *Server) followOnce(sh *shard) (more bool, _ error) {
 	return !next.CaughtUp(), s.moveCursor(sh, next)
 }
 
-// startFollowing goes to the beginning of a feed, since only the whole ledger proves which names the registrar's key has. It also has
-// every domain read again, because a rescue may have given up the version that the store knows.
+// startFollowing moves a shard's cursor to the beginning of its feed, since only the whole ledger shows which names the
+// registrar's key has. It also marks every domain to be read again, because a rescue may have given up the version that
+// the store knows.
 func (s *Server) startFollowing(sh *shard) error {
 	err := s.inBatches(domains, func(t *tx, k key) {
 		if s.shardOf(k.lastWord()) == sh {

@@ -13,13 +13,16 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// A domain's records and its note are in the ledger's newest record, and the store only caches them. The history is
-// read only after other programs have written. It says whether the stored contacts and dates are still this domain's,
-// and whether a hold has been ended. And it has the note if the newest record has none, as after a transfer to the
-// registrar's next key.
+// This file reads a name's history, which is needed only after other programs have written to the name. Otherwise the
+// newest record has the domain's records and its note.
+//
+// A stay is the time for which a name is one EPP domain of this registrar's. The history shows whether the stay has
+// ended, in which case the stored contacts and dates are no longer this domain's. It also shows whether a hold has been
+// ended. And it supplies the note if the newest record has none, as after a transfer to the registrar's next key.
 
-// endsStay reports whether a version and the next belong to different domains: the name was free, or has changed hands by a transfer code.
-// A transfer by the owner's first key ends nothing by itself, since a gateway with an old or empty disk cannot tell it from a change of its own key.
+// endsStay reports whether a version and the next belong to different EPP domains: the name was free, or has changed
+// hands by a transfer code. A transfer that the owner's first key has signed does not count. A gateway with an old or
+// empty disk cannot tell that from a change of the registrar's own key.
 func endsStay(r, next *record.Record, isOurs func(*record.Record) bool) bool {
 	if r.Free() {
 		return true
@@ -28,9 +31,12 @@ func endsStay(r, next *record.Record, isOurs func(*record.Record) bool) bool {
 	return !isByFirstKey && next.Held() && r.Owner.Keys[0] != next.Owner.Keys[0] && !(isOurs(r) && isOurs(next))
 }
 
-// hasReturned is given some versions, newest first. It reports whether the oldest one's key gave the name away, and
-// got it back from an owner who had changed its data. A name that comes back as it left may have been part of a change
-// of key that was called off, and a key that has written one of the registrar's notes is the registrar's.
+// hasReturned reports whether a name was given away and has come back, which begins a new stay. walked has its
+// versions, newest first, and the oldest is the one before it left.
+//
+// It counts only if the other owner changed the data, since a name that comes back as it left may have been part of a
+// change of key that was called off. Nor does it count if that owner wrote one of the registrar's notes, which shows
+// the key to be the registrar's.
 func (s *Server) hasReturned(walked []*record.Record, isAway func(*record.Record) bool) bool {
 	left := len(walked) - 1
 	for i, r := range slices.Backward(walked[:left]) {
@@ -65,13 +71,14 @@ func (w *walk) back(ctx context.Context) (err error) {
 	return nil
 }
 
-// A past is what the versions of a name say since the one that the store knows, within the domain's stay.
+// A past sums up a name's versions since the one that the store knows, as far as they belong to the domain's present
+// stay.
 type past struct {
 	note     *note  // the newest, or nil
 	endsHold bool   // name servers have been published since that note was written
 	plan     string // one that the name has included since that note was written, and that may have a newer one
-	// isJoined is set if the store's version was reached, and beginsStay if what came before was another domain. A
-	// history that is too long has neither.
+	// isJoined is set if the walk reached the store's version. beginsStay is set if it reached the start of the stay
+	// instead. If the history is too long, neither is.
 	isJoined, beginsStay bool
 	isCutBack            bool // a rescue has left out the store's version, but it is the same domain
 }
@@ -99,14 +106,14 @@ func (s *Server) pastOf(ctx context.Context, r *record.Record, known mark, isOur
 			p.plan = line.Name
 		}
 		if p.isJoined = r.Digest() == known.digest; p.isJoined {
-			if sameJSON(p.note, n) { // It has only been carried along since.
+			if sameJSON(p.note, n) { // The note is the one that the store knows, and has only been carried along since.
 				p.note = nil
 			}
 			return p, nil
 		}
 		p.isCutBack = p.isCutBack || r.Version < known.version
 		isLast := r.Version == 1 || w.steps == maxWalked
-		if p.note == nil && (n.holdsIn(r) || isLast) { // A copy has to do if the versions before it are out of reach.
+		if p.note == nil && (n.holdsIn(r) || isLast) { // A note that was carried along must do, if the versions before it are out of reach.
 			p.note = n
 		}
 		if !isNoteSettled && counts && !hasPlan {
@@ -119,7 +126,7 @@ func (s *Server) pastOf(ctx context.Context, r *record.Record, known mark, isOur
 		}
 		if err := w.back(ctx); err != nil {
 			return past{}, err
-		} else if w.at.Free() { // The comment in a claim has no stamp.
+		} else if w.at.Free() { // r is a claim, whose note has no stamp if it is a comment.
 			p.note = cmp.Or(p.note, n)
 		}
 		walked = append(walked, w.at)
@@ -155,7 +162,8 @@ func (s *Server) withPlan(ctx context.Context, p past, current *client.Result, k
 	return p, err
 }
 
-// catchUp returns the domain of a name that is the registrar's, given the one that the store has, which may be nil.
+// catchUp returns the up-to-date domain of a name that is the registrar's. stored is what the store has, and may be
+// nil.
 func (s *Server) catchUp(ctx context.Context, v *view, stored *domain) (*domain, error) {
 	last := *cmp.Or(stored, new(domain))
 	ofName, err := s.pastOf(ctx, v.record(), mark{last.Digest, last.Version}, func(r *record.Record) bool {

@@ -87,8 +87,8 @@ func hostKey(name string) key { return hosts.of(parentOf(name), name) }
 
 func usesOfHost(name string) key { return hostUses.of(parentOf(name), name) }
 
-// host returns nil if there is no such host. One that was never created exists for as long as a domain uses it, since domains also get
-// their servers by <hostAttr>, and bring them along from other registrars.
+// host returns the host with a name, or nil. A host that was never created still exists for as long as a domain uses
+// it, since domains also get their servers by <hostAttr>, and bring them along from other registrars.
 func (t *tx) host(name string) *host {
 	if parent := get[domain](t, domains.of(parentOf(name))); parent != nil {
 		if h, found := parent.Hosts[name]; found {
@@ -106,8 +106,8 @@ func (t *tx) host(name string) *host {
 
 func noSuchHost(name string) error { return refuse(noSuchObject, "there is no host %s", name) }
 
-// lookAtParents brings the registrar's domains in which some hosts lie into the store, which lacks them if no command has named them
-// yet. Their hosts would otherwise seem not to exist. The caller must have no name's turn.
+// lookAtParents loads into the store the registrar's domains in which some hosts lie. The store lacks a domain that no
+// command has named yet, and its hosts would then seem not to exist. The caller must hold no name's turn.
 func (c *command) lookAtParents(hosts []string) error {
 	var parents []string
 	err := c.store.do(func(t *tx) error {
@@ -222,7 +222,7 @@ func (c *command) deleteHost() (*reply, error) {
 	return c.changeHost(done(nil), hostChange{from: name, edit: func(h *host) error { return h.unless(clientDeleteProhibited) }})
 }
 
-// A hostChange makes the host that is called from into one that is called to. A create has no from, and a delete has no to.
+// A hostChange turns the host named from into the one named to. A create has no from, and a delete has no to.
 type hostChange struct {
 	from, to string
 	edit     func(*host) error
@@ -270,7 +270,7 @@ func (c *command) changeHost(r *reply, ch hostChange) (*reply, error) {
 	}
 	own, err := c.write(subject{parentOf(name), name}, func(v *view) (*write, error) {
 		w, err := c.changeOwnHost(v, r, ch)
-		if err == errForeignHost { // The change is made in the domain's turn, or a transfer could take the host in without it.
+		if err == errForeignHost { // Still make the change while holding the domain's turn. Otherwise a transfer could bring the domain in meanwhile, with the host unchanged.
 			r, err = c.changeForeignHost(r, ch)
 			return nil, cmp.Or(err, errForeignHost)
 		}
@@ -324,7 +324,7 @@ func (c *command) changeOwnHost(v *view, r *reply, ch hostChange) (*write, error
 	if delete(after.Hosts, ch.from); ch.to != "" {
 		after.Hosts[ch.to] = *h
 	}
-	if ch.from != ch.to && slices.Contains(after.Servers, ch.from) { // The records would be refused, for a reason that is less clear.
+	if ch.from != ch.to && slices.Contains(after.Servers, ch.from) { // The records would be refused anyway, but with a less clear reason.
 		return nil, c.store.do(ch.vacate)
 	}
 	if ch.from != "" && ch.from != ch.to {

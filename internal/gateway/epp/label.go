@@ -8,7 +8,8 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// The third format is the first that has a copy, which a program that knows only the second would leave behind.
+// These are the formats of the store. The third is the first that has a copy on a second disk. It has its own number so
+// that an older program, which would not keep the copy up to date, refuses it.
 const firstFormat, secondFormat, storeFormat = "ark/epp-objects/1", "ark/epp-objects/2", "ark/epp-objects/3"
 
 // A label says what a store is for.
@@ -20,7 +21,8 @@ type label struct {
 
 // relabel prepares the store for this run of the gateway.
 //
-// Another key is no error, since a registrar may have moved its names to it. The feed is then read again, for that key's names.
+// A different key from last time is no error, since a registrar may have moved its names to it. The feed is then read
+// again, to find that key's names.
 func (s *Server) relabel(t *tx) error {
 	formats := []string{firstFormat, secondFormat, storeFormat}
 	switch found := get[label](t, labelKey); {

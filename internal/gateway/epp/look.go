@@ -6,8 +6,9 @@ import (
 	"sync"
 )
 
-// A refresh needs its name's turn. If each of many queries of one name made its own, the last would wait for all the others' lookups, and
-// time out. So the queries that wait at one moment share a refresh. It is fresh for each of them, since none joins it once it has begun.
+// A refresh needs its name's turn. If many queries of one name each made their own, the last would wait for all the
+// others' lookups, and time out. So the queries that are waiting at one moment share a refresh. It is fresh for each of
+// them, since none joins it once it has begun.
 
 // A sharedLook is one refresh. Its view and its error are set before done is closed.
 type sharedLook struct {

@@ -12,8 +12,8 @@ import (
 
 // This file reads again the domains that others may have changed, so that <poll> tells of that.
 
-// markNews is shown each record of the feed. It passes over names that the store does not have, since anybody can give a name to the
-// registrar's key, and could otherwise fill the queue of messages.
+// markNews marks a stored domain to be read again, if a record from the feed has changed it. It ignores names that the
+// store does not have. Anybody can give a name to the registrar's key, and could otherwise fill the queue of messages.
 func (s *Server) markNews(t *tx, r *record.Record) {
 	if handover.IsPlan(r.Name) {
 		if user := t.user(planUses.of(r.Name)); user != "" {
@@ -76,7 +76,7 @@ func (s *Server) refreshAndMend(ctx context.Context, name string) error {
 	return s.awaitUnasked(ctx, turn, w)
 }
 
-// awaitUnasked makes a write that has been stored, and waits for it.
+// awaitUnasked carries out a stored write that no command has asked for, and waits for its outcome.
 func (s *Server) awaitUnasked(ctx context.Context, turn *owner.Turn, w *write) error {
 	select {
 	case r := <-s.start(turn, w):
@@ -96,7 +96,7 @@ func (s *Server) beginMending(ctx context.Context, name string) (*write, error) 
 		return nil, err
 	}
 	w := &write{subject: subject{Name: name}, After: v.domain.clone(), ID: transaction{Server: rand.Text()}, Reply: done(nil), Unasked: true}
-	if !w.After.hasOwnDates() { // An older store does not say. After this write, the ledger will have only its date.
+	if !w.After.hasOwnDates() { // An older store does not say whether its dates are current. Find out now, since after this write the ledger's date will be that of the write.
 		certified, _ := s.cfg.Client.Dates(ctx, v.record().Slot())
 		w.After.IsDated = !certified.Changed.IsZero() && !w.After.isOutdatedBy(certified)
 	}

@@ -16,14 +16,15 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// A note is the part of a domain that no DNS record shows, and that a gateway with an old or empty store must still
-// know. Without it, such a gateway would delete a locked name, or publish outdated servers when a hold ends. So it is
-// in the record's memo, which other programs carry from version to version. It is public, and so has no contact and
-// none of the reasons that a client gives for a status.
+// A note holds the facts about a domain that no DNS record shows, such as its locks and holds. A gateway with an old or
+// empty store must still know those, or it would delete a locked name, or publish outdated servers when a hold ends. So
+// the note is in the record's memo, which other programs carry from version to version. That is public, so a note has
+// no contact, and none of the reasons that a client gives for a status.
 type note struct {
 	// By is the registrar's id, by which a gateway with a new key and an empty store knows the old key's notes.
 	By string `json:"by"`
-	// After is the stamp of the record before the one for which the note was written. It tells a note from its copies.
+	// After is a short digest of the record before the one for which the note was written. It tells the original note
+	// from the copies that later versions carry.
 	After string `json:"after,omitempty"`
 	facts
 
@@ -73,8 +74,9 @@ func (f facts) list() []string {
 
 func stampOf(digest record.Digest) string { return hex.EncodeToString(digest[:8]) }
 
-// holdsIn reports whether a note, which may be nil, is the truth about the record that has it. Other programs remove a
-// comment, or bring an old one back, so that holds only in the record for which it was written.
+// holdsIn reports whether a note, which may be nil, can be believed about the record that has it. A note in a memo can.
+// One in a comment can only in the record for which it was written, since other programs may remove a comment, or bring
+// an old one back.
 func (n *note) holdsIn(r *record.Record) bool {
 	return n != nil && (!n.isComment || n.isOf(r))
 }
@@ -109,7 +111,7 @@ func isBadHost(name string) bool {
 	return err != nil || canonical != name
 }
 
-// learnNote takes over a note. The caller then has the domain learn what is published.
+// learnNote sets the domain's facts from a note. The caller must then call learn, for what is published.
 func (d *domain) learnNote(n *note) {
 	d.Servers, d.DS, d.Tenures = n.Servers, n.DS, n.Tenures
 	d.setStatuses(n.Statuses)
@@ -145,8 +147,8 @@ func (s *Server) lacksNote(d *domain, r *record.Record) bool {
 	return n.isComment && (s.hasMemos() || !sameJSON(n.facts, d.facts()))
 }
 
-// addNote gives a change the note that makes a domain from before into after. The change follows the record last, or
-// nil for a claim, and has the memo that it would have otherwise.
+// addNote adds to a change the note for the domain as it will be afterwards. last is the record that the change
+// follows, or nil for a claim. The change must already have the memo that it would have without the note.
 func (s *Server) addNote(ch *change, before, after *domain, last *record.Record) error {
 	n, found := note{By: s.account.ID, facts: after.facts()}, new(note)
 	if last != nil {
@@ -161,8 +163,9 @@ func (s *Server) addNote(ch *change, before, after *domain, last *record.Record)
 		}
 	}
 	size := len(data) + len(noted)
-	// Another program may have taken the note's room, and an older store may have more facts than fit. It must still be
-	// possible to withdraw such a domain's code, and to remove facts until the rest fit.
+	// The note may not fit: another program may have taken its room, or an older store may have too many facts. Refuse
+	// only a change that adds facts. It must still be possible to withdraw such a domain's code, and to remove facts
+	// until the rest fit.
 	addsFacts := len(without(n.list(), before.facts().list())) > 0
 	switch {
 	case size <= record.MaxData:

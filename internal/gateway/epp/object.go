@@ -92,7 +92,8 @@ func (o *object) historyNodes(registrar string, certified client.Dates) []*node 
 	return nodes
 }
 
-// isOutdatedBy reports whether the ledger has a later change. A command is certified a little after its own date.
+// isOutdatedBy reports whether the ledger's dates show a later change than the object's own. It allows for a command
+// being certified a little after its own date.
 func (o *object) isOutdatedBy(certified client.Dates) bool {
 	return certified.Changed.After(o.Updated.Add(time.Minute))
 }
@@ -100,8 +101,8 @@ func (o *object) isOutdatedBy(certified client.Dates) bool {
 // roid returns the repository id of an object, given its table and name.
 func (o *object) roid(k key) string { return cmp.Or(o.ROID, roidOf(k)) }
 
-// newObject begins a host or a contact. Another may have its name later, or at another gateway, and must not share its repository id
-// (RFC 5730, section 2.8).
+// newObject begins a host or a contact, with a new repository id. A later object with the same name, or one at another
+// gateway, must not share that id (RFC 5730, section 2.8).
 func (c *command) newObject() object { return object{Created: c.now, ROID: roidOf(key(c.id.Server))} }
 
 // A statusEdit is the part of an update that every kind of object has.

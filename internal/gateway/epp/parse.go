@@ -24,9 +24,9 @@ const maxDepth = 16
 // take 150 of memory, so the sessions could otherwise hold gigabytes.
 const maxParts = 2000
 
-// A field is an element of a command. Unmarshalling into a struct would pass over an element that is misspelt, repeated or in another
-// namespace, and the client would be told that a command had succeeded of which a part was ignored. So a handler asks for the fields that
-// it knows, and document.check refuses the command if any other is left.
+// A field is an element of a command. A handler asks for the fields that it knows, and document.check refuses the
+// command if any other is left. Unmarshalling into a struct would silently skip an element that is misspelt, repeated
+// or in another namespace. The client would then be told that its command had succeeded, although a part was ignored.
 //
 // A field that the command lacks is not nil. It is only absent, and has no text and no children.
 type field struct {
@@ -37,7 +37,7 @@ type field struct {
 	children []*field
 
 	present bool
-	// A handler has asked for the field, and for its text.
+	// asked is set once a handler has asked for the field, and read once it has taken the text.
 	asked, read bool
 }
 
@@ -78,8 +78,8 @@ func parse(frame []byte) (*document, error) {
 		case xml.CharData:
 			parent.content = append(parent.content, token...)
 		case xml.ProcInst:
-			// The decoder converts the rest of the frame anew at every declaration. Each conversion can double a byte, so forty of them
-			// would fill any memory.
+			// Refuse a second XML declaration. The decoder converts the rest of the frame anew at each one, and a
+			// conversion can double a byte, so forty of them would fill any memory.
 			if token.Target == "xml" && (isDeclared || len(top.children) > 0) {
 				return nil, refuse(syntaxError, "an XML declaration can stand only at the start of a frame")
 			}

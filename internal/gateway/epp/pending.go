@@ -13,7 +13,7 @@ import (
 
 // query is look for a command that only reads. If a write keeps the name's turn, it returns that too, with the name as it was before.
 func (c *command) query(name string) (*view, *write, error) {
-	if w := c.backlog.of(name); w.isClaim() || w != nil && w.route.Load() == byPoll { // Those may take hours, and others are waited for.
+	if w := c.backlog.of(name); w.isClaim() || w != nil && w.route.Load() == byPoll { // These writes may take hours, so do not wait for them.
 		if v, w, err := c.readBeside(c.ctx, name); v != nil || err != nil {
 			return v, w, err
 		}
@@ -29,8 +29,9 @@ func (c *command) query(name string) (*view, *write, error) {
 	return v, nil, err
 }
 
-// readBeside reads a name that has an unfinished write, without its turn. It returns the write too, unless that is a claim which cannot
-// succeed. The view is nil if there is no write, or if the ledger may have its change while the store has not.
+// readBeside reads a name that has an unfinished write, without taking its turn. It returns the write too, unless that
+// is a claim which has lost. The view is nil if there is no write, or if the write may have reached the ledger but not
+// yet the store.
 func (s *Server) readBeside(ctx context.Context, name string) (*view, *write, error) {
 	w, err := fetch[write](s.store, writes.of(name))
 	if w == nil || err != nil {

@@ -10,8 +10,9 @@ import (
 
 // A message waits in the queue until the registrar has acknowledged it.
 type message struct {
-	// ID follows the clock. A count would start again with an old or empty disk, and a client would then pass over a new message as one
-	// that it has had, or remove it with an old acknowledgement. A message of the first format has none, and goes by its number.
+	// ID comes from the clock. A counter would start again with an old or empty disk. A client would then skip a new
+	// message as one that it has had, or remove it with an old acknowledgement. A message of the first format has no
+	// ID, and goes by its number.
 	ID     int64     `json:"id,omitempty"`
 	Queued time.Time `json:"queued"`
 	Text   string    `json:"text"`

@@ -8,9 +8,9 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// A lookup that hides its name fetches about 15 kB. If 2,000 sessions each made their own, the fetches would starve each other until many
-// timed out. So a few workers make them, and each takes all that are waiting, which then share what is fetched. Each shard has
-// workers of its own, since a batch lasts as long as its slowest name.
+// A lookup that hides its name fetches about 15 kB. If 2,000 sessions each made their own, the fetches would starve
+// each other until many timed out. So a few workers make them, each taking all the names that are waiting as one batch.
+// Each shard has workers of its own, since a batch lasts as long as its slowest name.
 const (
 	privateWorkers = 4
 	privateBatch   = 1024 // names
@@ -25,8 +25,8 @@ type privateLookup struct {
 	done    chan struct{}
 }
 
-// Lookup makes a fresh lookup. Unless the gateway knows that the name has been claimed it is kept from the servers, who could claim it,
-// and the Result then comes without its proof.
+// Lookup makes a fresh lookup. Unless the gateway knows that the name has been claimed, it hides the name from the
+// servers, who could claim it first. The Result then comes without its proof.
 func (s *Server) Lookup(ctx context.Context, name string) (*client.Result, error) {
 	if known, err := fetch[struct{}](s.store, domains.of(name)); err != nil {
 		return nil, err

@@ -59,8 +59,9 @@ func (s *Server) start(turn *owner.Turn, w *write) <-chan *reply {
 	return outcome
 }
 
-// restAfter is rest, but longer for a claim that has just been to every seat in vain. Allowances fill slowly. The second attempt
-// comes soon all the same, since it reads the name, and so ends the create of one that is taken.
+// restAfter is like rest, but waits longer after a claim that every seat has refused, since allowances fill slowly. The
+// wait before the second attempt is still short, because that one reads the name, and so ends the create if the name is
+// taken.
 func (s *Server) restAfter(err error, isFirst bool) bool {
 	if unknown, ok := errors.AsType[*owner.UnknownError](err); ok && !isFirst && errors.Is(unknown.Cause, client.ErrNoAllowance) {
 		for range 10 + rand.N(20) {
@@ -113,8 +114,9 @@ func (s *Server) stopIfDiskFails(err error) {
 	}
 }
 
-// mayPass reports whether a write that has been refused could succeed later. A client that still waits is told, and can send its command
-// again. One that has been told "action pending" takes a failure as final, so the gateway has to try again in its place.
+// mayPass reports whether a write that has been refused could succeed later. It matters for a client that has been told
+// "action pending", which takes a failure as final, so the gateway must try again in its place. A client that still
+// waits is just told, and can send its command again.
 func mayPass(refusal error) bool {
 	if refused, ok := errors.AsType[*client.RefusedError](refusal); ok && refused.Temporary() {
 		return true
@@ -129,7 +131,8 @@ func (s *Server) send(turn *owner.Turn, w *write) (*cert.Certified, error) {
 		Verb: stored.Verb, Name: stored.Name, Owner: stored.Owner, Data: stored.Data, From: stored.From, FromDigest: stored.FromDigest,
 		Memo: stored.Memo, Extensions: stored.Extensions,
 		Request: cmp.Or(w.Request, w.ID.Server), New: !w.resumed || !s.hasMemos(),
-		// A stored write may come from a backup, and be the very create that a delete has followed. Without memos it has no id to show that.
+		// A resumed write may come from a backup, and be a create that was saved and later deleted. A registry with no
+		// memos has no ids to show that, so the claim must not take a released name.
 		Retry:   w.resumed && !s.hasMemos(),
 		Current: stored.current, Keys: []record.Signer{s.cfg.Key},
 	}
@@ -156,14 +159,15 @@ func (s *Server) send(turn *owner.Turn, w *write) (*cert.Certified, error) {
 	case isStale || result.Status == owner.Lost:
 		return nil, refuse(failed, "nothing was changed, since somebody else wrote to %s first: send the command again", ch.Name)
 	case result.Status == owner.Duplicate && w.After != nil:
-		// The write is from a backup, and that version may be the withdrawal of its code. learnOwner finds a code that the record names.
+		// The write is from a backup, and the version that was found may have withdrawn its code. Drop the code, which
+		// learnOwner restores if the record names it.
 		w.After.Code = nil
 	}
 	return result.Certified, nil
 }
 
-// isOutcomeOf reports whether a claim's result is the write's own. A record of format 1 has no id. If the signed claim
-// has been lost with a disk, that it has the write's owner and data has to do.
+// isOutcomeOf reports whether a claim's result is the write's own. A record of format 1 has no id. So if the signed
+// claim has been lost with a disk, a record with the write's owner and data has to count as its own.
 func (w *write) isOutcomeOf(result *owner.Result) bool {
 	isUntelling := w.resumed && result.Certified.Record.Format == record.Format1
 	return result.Status == owner.Saved || isUntelling && result.Status != owner.Lost

@@ -8,9 +8,9 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// A receipt is the last command that changed an object, with its reply. A client that has lost a reply sends the command again, and gets
-// the same reply. Older commands are not remembered, since some software uses one clTRID for everything, and may mean to make a change anew.
-// An empty receipt matches no command.
+// A receipt is the last EPP command that changed an object, with its reply. A client that has lost a reply sends the
+// command again, and gets the same reply. Older commands are not remembered, since some software uses one clTRID for
+// everything, and may really mean to make a change again. An empty receipt matches no command.
 type receipt struct {
 	Fingerprint record.Digest `json:"fingerprint"`
 	Reply       *reply        `json:"reply"`
@@ -34,9 +34,10 @@ func (c *command) repeatedOn(t *tx, to subject) *reply {
 	return c.repeated(t, domains.of(to.Name))
 }
 
-// requestWord returns what the id of the command's record is made from, given the version that it follows. The record
-// then shows a repetition even to a gateway that has lost its receipts. The version tells a command that is meant anew
-// from its earlier self. So a create that has not looked its name up has no word, like a command with no clTRID.
+// requestWord returns the owner.Change.Request for this command, given the version that it follows. The record's id
+// then shows a repetition even to a gateway that has lost its receipts. The version is included so that the same
+// command, sent anew after a later change, is a new request. The result is "" for a command with no clTRID, and for a
+// create that has not looked its name up.
 func (c *command) requestWord(from uint64) string {
 	if c.fingerprint.IsZero() || from == 0 {
 		return ""
@@ -67,7 +68,8 @@ func (c *command) earlierReply(to subject, v *view) (earlier *reply, err error) 
 	return earlier, err
 }
 
-// replyAgain makes up the reply to a command that has written a record. Its dates are those of the repetition.
+// replyAgain rebuilds the reply to a repeated command from the record that it wrote. The dates in it are those of the
+// repetition.
 func (c *command) replyAgain(to subject, r *record.Record) (*reply, error) {
 	switch verb := c.verb.name.Local; {
 	case verb == "create" && to.Host != "":

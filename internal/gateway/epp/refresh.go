@@ -16,8 +16,9 @@ import (
 
 // This file makes the store agree with the ledger. Only the ledger says who has a name, and only a change there removes a stored domain.
 
-// lookAtUsers refreshes the domains besides name that have a use under a prefix, until one keeps it. Otherwise a store that is behind would
-// refuse a delete for a use that has ended. The caller must have no name's turn.
+// lookAtUsers refreshes the domains, other than name, that the store lists as users under a prefix. It stops at the
+// first that still is one. Otherwise a store that is behind would refuse a delete for a use that has ended. The caller
+// must hold no name's turn.
 func (s *Server) lookAtUsers(ctx context.Context, prefix key, name string) error {
 	for last, user := "", ""; ; last = user {
 		err := s.store.do(func(t *tx) error { user = t.otherUser(prefix, name); return nil })
@@ -120,7 +121,7 @@ func (s *Server) staysWithOtherKey(v *view) bool {
 	stored, r := v.stored, v.record()
 	if stored.Key == s.label.Key || r.Free() {
 		return false
-	} else if stored.lacksKey() { // Whichever key it was, it still has a name that has not changed.
+	} else if stored.lacksKey() { // The store does not say which key it was, but a name that has not changed is still with that key.
 		_, hasPlan := planLine(r)
 		return stored.Digest == r.Digest() && (stored.Owned || !hasPlan || v.othersPlan != nil)
 	}

@@ -17,8 +17,9 @@ func roidOf(k key) string { return fmt.Sprintf("%.16X%s", sha256.Sum256([]byte(k
 // roidStem begins the repository id of every domain that has had a name.
 func roidStem(name string) string { return strings.TrimSuffix(roidOf(domains.of(name)), roidSuffix) }
 
-// claimsROID returns the ROID of the domain that a claim makes. It follows from the ledger, so that every gateway gives the same one, and
-// differs for each claim of a name (RFC 5730, section 2.8). It is empty for the first.
+// claimsROID returns the repository id of the domain that a claim creates. It follows from the ledger, so that every
+// gateway gives the same one, and differs for each claim of a name (RFC 5730, section 2.8). It is empty for a name's
+// first claim.
 func claimsROID(name string, version uint64) string {
 	if version == 1 {
 		return ""

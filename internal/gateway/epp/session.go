@@ -76,7 +76,8 @@ func (s *session) send(body *node) error {
 	if err != nil {
 		return err
 	}
-	// A reply may show what this session or another has just stored, and a crash must not take that back.
+	// Sync before replying. The reply may show what this session or another has just stored, and a crash must not take
+	// that back.
 	if err := s.store.sync(); err != nil {
 		return err
 	}

@@ -14,10 +14,10 @@ import (
 )
 
 // The store has only the domains that some command has named. The registrar's key may hold others, from "ark bulk" or
-// from before the store was lost, and a delete should not take their name servers away. So the follower stores each
-// server in another .ark name that it sees one of the key's names use. Such a sighting may be out of date, and is
-// checked when it matters. One that is missed hands nothing to a stranger, since a server is pinned to the tenure of
-// its name.
+// from before the store was lost, and a delete should not take their name servers away. So whenever the feed shows one
+// of the key's names using a server in another .ark name, the follower stores that as a sighting. A sighting may be out
+// of date, so it is checked before it blocks a delete. A missed one hands nothing to a stranger, since a server is
+// pinned to the tenure of its name.
 
 func (s *Server) addSightings(t *tx, r *record.Record) {
 	servers := cmp.Or(s.noteIn(r), new(note)).Servers // The record may be a former key's.

@@ -44,8 +44,9 @@ const (
 	queueKey   key = "queue"
 )
 
-// A store is the gateway's database. Transactions run one at a time and do not wait for the disk, and sync then serves all of them with
-// one flush. A crash loses only the last transactions, and nothing leaves the process before those that it rests on have been synced.
+// A store is the gateway's database. Transactions run one at a time and do not wait for the disk, and sync then flushes
+// them all at once. A crash loses only the last transactions, and no reply or write leaves the process before those
+// that it depends on have been synced.
 type store struct {
 	db, copy          *pebble.DB // see copy.go
 	run               run
@@ -54,8 +55,9 @@ type store struct {
 	onFailure         func(error)   // may be nil
 }
 
-// do runs a transaction. It takes effect unless work returns an error, or the store has failed during it. Such a failure matches
-// errNoReply, since it may hide the receipt of a command that is being repeated.
+// do runs a transaction. It takes effect unless work returns an error, or the store fails during it. Such a failure
+// matches errNoReply, so the gateway hangs up. A refusal could be untrue, since the failure may have hidden the receipt
+// of a command that is being repeated.
 func (s *store) do(work func(*tx) error) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()

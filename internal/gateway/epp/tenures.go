@@ -12,9 +12,9 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// A server in another .ark name is pinned to the tenure that the name had when a command added it, however much later
-// the record is signed or a hold ends. Notes from before there were tenures name none, so the tenure of format 1 is the
-// one that goes without saying.
+// A server in another .ark name is pinned to the tenure that this name had when a command added the server. That holds
+// however much later the record is signed, or a hold ends. Notes from before there were tenures list none, so a name
+// that is not listed has the tenure of format 1.
 
 // serverNames returns the other .ark names in which some of a domain's servers lie.
 func (d *domain) serverNames(servers []string) []string {
@@ -40,7 +40,8 @@ func (d *domain) tenureOf(name string) record.Tenure {
 	return record.Format1Tenure()
 }
 
-// learnTenures is for a domain that has learnt what its record publishes, with one that it includes, which may be nil.
+// learnTenures takes the tenures of the domain's servers from its record and the included one, which may be nil. Call
+// it after learn.
 func (d *domain) learnTenures(own, included *record.Record) {
 	if d.has(clientHold) {
 		return
@@ -90,7 +91,8 @@ func (c *command) findTenures(d *domain, added []string) error {
 		if found[name] = records[i].HeldUnder(); records[i].Free() {
 			return refuse(againstPolicy, "a name server lies in %s, which has no owner, and anybody could claim", name)
 		}
-		// A record has one pin for each name, so the new server would bring the lapsed ones back, for another owner.
+		// A record has one pin for each name. To pin the new server would bring the lapsed ones back, under that name's
+		// new owner.
 		if old := d.tenureOf(name); slices.Contains(kept, name) && !old.IsZero() && old != found[name] {
 			return refuse(againstPolicy, "%s has been released since %s got its servers there: remove those first", name, d.Name)
 		}
@@ -128,8 +130,8 @@ func (s *Server) lapsedAmong(ctx context.Context, d *domain, servers []string) (
 	}), nil
 }
 
-// refuseLapsed refuses an update that adds a server which the domain has, and which has lapsed. The record's text
-// would stay as it is, and so would its pin.
+// refuseLapsed refuses an update that adds again a server which has lapsed. The record's text would not change, so
+// neither would its pin, and the server would stay lapsed.
 func (c *command) refuseLapsed(d *domain, added []string) error {
 	lapsed, err := c.lapsedAmong(c.ctx, d, without(added, without(added, d.Servers)))
 	if len(lapsed) > 0 {
@@ -138,7 +140,7 @@ func (c *command) refuseLapsed(d *domain, added []string) error {
 	return err
 }
 
-// lapsePatience bounds what the shard of a server's name can add to an <info>, which is of use without it.
+// lapsePatience bounds how long an <info> waits to learn whether servers have lapsed. The reply is useful without that.
 const lapsePatience = 3 * time.Second
 
 // lapseNotice says which of a domain's servers have lapsed, with a status if all have. Both are empty if none has.

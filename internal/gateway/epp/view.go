@@ -23,7 +23,7 @@ type view struct {
 	stored *domain
 	// isOtherKeys is set if the stored domain is still with a key that the gateway ran with before.
 	isOtherKeys bool
-	// othersPlan is the name's plan, if a stored domain is gone since that has another owner.
+	// othersPlan is the name's plan, if the domain has departed because that plan now has another owner.
 	othersPlan *client.Result
 }
 
@@ -83,7 +83,8 @@ func (s *Server) ownerFor(d *domain) record.Owner {
 	return o
 }
 
-// learnOwner is the inverse of ownerFor. An owner of any other form is somebody else's arrangement, and the gateway leaves it alone.
+// learnOwner is the inverse of ownerFor: it sets the domain's Owned and Code from a record's owner. An owner that is
+// not of ownerFor's form is somebody else's arrangement, and the gateway leaves it alone.
 func (d *domain) learnOwner(r *record.Record, registrar record.PublicKey) {
 	keys := r.Owner.Keys
 	isAsLeft := d.Digest == r.Digest()
@@ -95,7 +96,7 @@ func (d *domain) learnOwner(r *record.Record, registrar record.PublicKey) {
 		delete(d.Statuses, clientTransferProhibited)
 	case !d.Owned: // A clientTransferProhibited stays, unseen, since the owner may be the registrar's next key.
 		d.Code = nil
-	case !d.has(clientTransferProhibited) || !isAsLeft: // A store from a backup may have a code that has been withdrawn since.
+	case !d.has(clientTransferProhibited) || !isAsLeft: // Drop the code, since a store from a backup may have one that has been withdrawn since.
 		d.Code = nil
 	}
 	d.MayBeSpare = d.MayBeSpare && d.Code != nil
@@ -106,9 +107,10 @@ func idOf(o record.Owner) string { return o.Keys[0].Checksummed()[:16] }
 
 // changeFor returns the change to the ledger that makes a domain of the gateway's into after, or nil if none is needed.
 //
-// During a lock a transfer code is only in the store, so a backup could bring one back that has been withdrawn or replaced. This store may
-// not even know of that code, if it is itself from a backup. So a command that sets or withdraws a code always makes a version, even if
-// the owner stays the same, and learnOwner drops a code that is from before the newest version.
+// A command that sets or withdraws a transfer code always makes a version, even if the owner stays the same. During a
+// lock the code is only in the store, so a backup could bring back one that has been withdrawn or replaced. The new
+// version prevents that, as learnOwner drops a code from before the newest version. It is needed even if this store
+// knows of no code, since this store may itself be from a backup.
 func (c *command) changeFor(v *view, after *domain, changesCode bool) (*change, error) {
 	target := v.target()
 	data, err := c.dataFor(after, v.domain, target.Record.Data)

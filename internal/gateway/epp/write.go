@@ -11,10 +11,10 @@ import (
 )
 
 // A write is a command's change to one domain, in the ledger and in the gateway's store. It is stored before anything
-// is signed. It has an owner.Change.Request, so package owner makes it once, however many runs of the gateway ask. One
-// transaction of the store then applies the outcome and removes the write.
+// is signed. It has an owner.Change.Request, so package owner makes it only once, however many runs of the gateway ask.
+// One transaction of the store then applies the outcome and removes the write.
 //
-// A write has its name's turn from before it is stored until after it is removed, so a name has one at most.
+// A write holds its name's turn from before it is stored until after it is removed, so a name has one at most.
 type write struct {
 	subject
 	Change   *change   `json:"change"` // nil if the ledger stays as it is
@@ -135,8 +135,8 @@ func (w *write) pendingReply() *reply {
 	return r
 }
 
-// answerFromStore answers a command that cannot be carried out, since its name cannot be read. A refusal says that nothing has changed,
-// which is untrue if the client is repeating a command whose reply it has lost.
+// answerFromStore answers a command whose name cannot be read from the registry. It cannot simply refuse: a refusal
+// says that nothing has changed, which is untrue if the client is repeating a command whose reply it has lost.
 func (c *command) answerFromStore(to subject, obstacle error) (r *reply, err error) {
 	err = c.store.do(func(t *tx) error {
 		switch w := get[write](t, writes.of(to.Name)); {
@@ -206,10 +206,10 @@ func (s *Server) enter(w *write, v *view) error {
 	return err
 }
 
-// viewToWrite is refresh, except that a create takes a name for free unless the store has it. The claim itself finds out, and a lookup
-// would show a released name to servers.
+// viewToWrite is like refresh, but for a create it assumes that a name which is not in the store is free. The claim
+// itself finds out, and a lookup would show a released name to servers.
 //
-// A name that has a receipt is looked up too, since the create may be the repetition of one that a delete has followed.
+// A name that has a receipt is looked up all the same, since the create may repeat one that a delete has followed.
 func (c *command) viewToWrite(name string) (*view, error) {
 	if c.object.name.Space == domainSpace && c.object.name.Local == "create" {
 		isKnown, err := consult(c.store, func(t *tx) bool {

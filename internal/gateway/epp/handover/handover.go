@@ -1,6 +1,7 @@
-// Package handover holds the conventions by which a name leaves a registrar: the transfer code, the plan through which the registrar can
-// go on managing it, and the note that the next owner removes. Gateways and customers run different programs and never talk to each other,
-// so none may ever change.
+// Package handover holds the conventions by which a name leaves a registrar: the transfer code, the plan through which
+// the registrar can go on managing it, and the note that the next owner removes. Gateways and customers run different
+// programs and never talk to each other, so these conventions may never change. They have nothing to do with the
+// handover of an operator's seat.
 package handover
 
 import (
@@ -49,7 +50,8 @@ var (
 )
 
 // CheckCode returns ErrForeignCode unless a code has come from NewCode. A code's public key is in the ledger, where
-// anybody can test guesses against it without limit, and no test of one string shows that it was drawn at random.
+// anybody can test guesses against it without limit. So a code must be random, and only NewCode's checksum shows that
+// it is.
 func CheckCode(code string) error {
 	if drawn, _, _ := strings.Cut(code, "-"); code != withChecksum(drawn) {
 		return ErrForeignCode
