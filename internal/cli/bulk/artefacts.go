@@ -10,8 +10,9 @@ import (
 	"github.com/ark-registry/ark/internal/cli/exit"
 )
 
-// Headings, totals, dates and numbers are well spelt names, which a claim would register for good. This file recognises them.
-// None of the patterns has a dot, so a user who means such a name writes it with .ark.
+// A spreadsheet's headings, totals, dates and numbers are valid names, which a claim would register for good. This file
+// recognises such artefacts. None of the patterns has a dot, so a user who really means such a name can write it with
+// .ark.
 
 var (
 	otherHeading = regexp.MustCompile(`(?i)^((host|host-?name|web-?site|site|url|fqdn|label|nom|nome|nombre|domaine|dom[ií]nio)s?|namen|naam|domänen?|domein(naam)?|` +
@@ -25,7 +26,8 @@ var (
 		`(\d\d?|\d{4})-` + month + `(-\d{1,4})?`, month + `-\d\d(\d\d)?`, month + `-\d\d?-\d\d(\d\d)?`,
 		`(\d{4}年)?\d\d?月\d\d?日`, `\d{4}年\d\d?月`,
 	}, "|") + `)$`)
-	// number leaves out one with a leading zero, which shows that the cell was kept as text.
+	// number matches a plain number. One with a leading zero does not match, since that shows that the cell was kept as
+	// text.
 	number = regexp.MustCompile(`^(0|[1-9]\d*)$`)
 
 	// missingValues are what databases and statistics programs write for an empty cell.
@@ -58,7 +60,8 @@ func (s *sheet) refuseArtefact(r *row, name string, l layout) error {
 	return exit.Errorf(exit.Usage, "%s or, if it is the name that you mean, write %s.ark.", cause, name)
 }
 
-// isRowOfTotals tells a label from a name that is the same word. A label is in the last row or is not in lower case, and asks for nothing.
+// isRowOfTotals reports whether a word such as "total" labels a row of sums, and is not meant as a name. A label is in
+// the last row or is not in lower case, and its row asks for nothing else.
 func (s *sheet) isRowOfTotals(r *row, label string) bool {
 	isLast := r == s.rows[len(s.rows)-1]
 	if initial, _ := utf8.DecodeRuneInString(label); !isLast && unicode.IsLower(initial) {

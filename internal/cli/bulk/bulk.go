@@ -67,7 +67,7 @@ func (a *App) read(path string, l layout) (*sheet, error) {
 	return s, err
 }
 
-// prepare has each row that is well formed understood, and then finds the rows that share a name.
+// prepare calls understand for each row that is well formed, and then finds the rows that share a name.
 func (a *App) prepare(s *sheet, understand func(*row, *home.Home) error) {
 	parallel.For(len(s.rows), true, func(i int) {
 		if r := s.rows[i]; r.err == nil {

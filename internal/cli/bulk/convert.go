@@ -20,9 +20,9 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// Releases up to 95d457b7 kept a row's result in a file X.row, where X began the SHA-256 of a word. For 691265f4 that
-// was the row's request, so X begins with its id. For 95d457b7 it was the job and the command, and the file has the
-// row's fingerprint.
+// These are the formats in which releases up to 95d457b7 kept a job, and each row's result. A row's file was X.row,
+// where X is the start of a word's SHA-256. For 691265f4 that word was the row's request, so X begins with its id. For
+// 95d457b7 it was the job and the command, and the file has the row's fingerprint.
 const olderJobFormat, olderRowFormat = "ark/job/1", "ark/row/1"
 
 type olderRow struct {

@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	// window is the most rows that are under way. At a second for each, it allows five times what a server takes from one address.
+	// window is the most rows that are under way. If each takes a second, that is five times the rate that a server
+	// takes from one address.
 	window = 10_000
 	// retryPause is the least wait before a row that has had no answer is tried again.
 	retryPause = 250 * time.Millisecond
@@ -30,8 +31,9 @@ func isUnanswered(err error) bool {
 // stopsAll reports whether a row's error would be that of every other claim too.
 func stopsAll(err error) bool { return exit.Of(err) == exit.Closed || exit.Of(err) == exit.Rationed }
 
-// each runs do for many rows at once, and leaves its error in the row. A row with no answer is tried again while others get theirs, so
-// a file that is more than the servers take at once is only slower. Once none has had an answer for --timeout, the rest are not tried.
+// each runs do for many rows at once, and leaves its error in the row. A row with no answer is tried again for as long
+// as others get theirs, so a file that is more than the servers take at once is only slower. Once no row has had an
+// answer for --timeout, the rest are not tried.
 func (a *App) each(ctx context.Context, v *cert.Verifier, doing string, rows []*row, do func(*row) error) {
 	var next, done, lastAnswer atomic.Int64
 	var givenUp atomic.Bool
@@ -47,7 +49,7 @@ func (a *App) each(ctx context.Context, v *cert.Verifier, doing string, rows []*
 			for i := next.Add(1) - 1; i < int64(len(rows)); i = next.Add(1) - 1 {
 				r := rows[i]
 				link := throttles[record.HashName(r.name).Shard(len(throttles))]
-				// No claim has an answer before its draw, and all must be in the first.
+				// Before a draw, skip the throttle. No claim is answered until then, and all must be in the first draw.
 				link.enter(func() bool { return a.verb == owner.Claim && v.Roster().Rules.DrawWait(time.Now()) > 0 })
 				for r.err = cmp.Or(r.err, errNotTried); ctx.Err() == nil && !givenUp.Load(); {
 					if r.err = do(r); stopsAll(r.err) {

@@ -22,11 +22,11 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// A job is the word that ties runs together. Each row is a request of its own, whose id comes from the job and from
-// what the row asks, and whose entry in the home keeps its result.
+// A job is the word that ties runs together. Each row is a request of its own. Its id comes from the job and from what
+// the row asks, and its entry in the home keeps its result.
 //
-// There is no way to resume "the last run": if a run were killed before it had stored anything, that would be an older run, and
-// its results would pass for the new one's.
+// There is deliberately no way to resume "the last run". If a run were killed before it had stored anything, that would
+// mean an older run, whose results would pass for the new one's.
 
 const jobFormat = "ark/job/2"
 
@@ -136,7 +136,7 @@ func (a *App) readEntry(v *cert.Verifier, r *row) (*storedRow, error) {
 	return stored, nil
 }
 
-// finishes gives a row the entry's result, if it has one. The entry may be nil.
+// finishes gives a row the result in its stored entry, and reports whether there is one. The entry may be nil.
 func (a *App) finishes(v *cert.Verifier, stored *storedRow, r *row) bool {
 	if stored == nil || stored.State != owner.Reported {
 		return false
@@ -149,7 +149,8 @@ func (a *App) finishes(v *cert.Verifier, stored *storedRow, r *row) bool {
 	if stored.give(r); stored.Rescue != v.LastRescue() && !a.isRenewed(v, r.name, stored.Version, stored.Digest) {
 		r.result, r.err = "", errRescued
 	}
-	// Whoever has corrected a row back to what it was must not take its old result for the name's present state.
+	// Warn if the name has changed since. A user who has changed a row back to what it was must not take its old result
+	// for the name's present state.
 	if r.err == nil && a.LastSeen(v, r.name).Version > stored.Version {
 		a.homeOf(r).Notef("the job has done this row before, and the name has changed since. " +
 			"To write it again, give a new job")
@@ -169,14 +170,14 @@ func (stored *storedRow) give(r *row) {
 	}
 }
 
-// isRenewed reports whether the home has a certificate of a very record that is valid today.
+// isRenewed reports whether the home has a certificate of exactly this record that is valid today.
 func (a *App) isRenewed(v *cert.Verifier, name string, version uint64, digest record.Digest) bool {
 	file, _ := a.ReadCertificate(v, name, home.CertificateFile(version))
 	return slices.ContainsFunc(file.Certificates, func(c *cert.Certified) bool { return c.Record.Digest() == digest && v.Certified(c) == nil })
 }
 
-// confirmOld asks the registry about the rows that were done before a rescue, and whose names have been renewed at a later version.
-// "ark renew" leaves the certificate of an old version as it is.
+// confirmOld asks the registry whether rows that were done before a rescue are still saved. It is for names that have
+// been renewed at a later version, since "ark renew" leaves the certificate of an old version as it is.
 func (a *App) confirmOld(ctx context.Context, c *client.Client, rows []*row) {
 	v := c.Verifier()
 	old := slices.DeleteFunc(slices.Clone(rows), func(r *row) bool {

@@ -28,8 +28,9 @@ type registry interface {
 	LookupAllPrivately(ctx context.Context, names []string, patience time.Duration) ([]*record.Record, []error)
 }
 
-// lookUp gives each row its name's newest record, or an error. If it is private, a name that was never claimed is shown to nobody.
-// It begins again if it hears of a change of roster, or of a fork, since retired keys could have answered the earlier steps.
+// lookUp gives each row its name's newest record, or an error. If private is set, a name that was never claimed is
+// shown to no server. It starts again if it hears of a change of roster, or of a fork, since retired keys could have
+// answered the earlier steps.
 func (a *App) lookUp(ctx context.Context, c registry, rows []*row, private bool) {
 	for v := c.Verifier(); ; {
 		under, wasSound := v.Roster(), v.Forked() == nil

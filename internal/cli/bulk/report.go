@@ -17,7 +17,8 @@ import (
 // formulaStarts are the characters with which a spreadsheet takes a cell for a formula, and the apostrophe that prevents it.
 const formulaStarts = "=+-@\t\r\n '"
 
-// disarmed keeps a cell from being run as a formula. Anybody can choose a name's data, and most of it begins with @.
+// disarmed escapes a cell so that a spreadsheet does not run it as a formula. Anybody can choose a name's data, and
+// most of it begins with @.
 func disarmed(cell string) string {
 	if cell != "" && strings.IndexByte(formulaStarts, cell[0]) >= 0 {
 		return "'" + cell
@@ -75,8 +76,8 @@ func (v rowView) cells() []string {
 	return cells
 }
 
-// cellFor returns a record's data, and whether a cell can hold that. Data that was altered to be shown would be saved like that by
-// "ark bulk set". An empty cell is refused there.
+// cellFor returns a record's data, and whether a cell can hold that unaltered. If not, the cell is left empty, which
+// "ark bulk set" refuses. Data that was altered for showing would be saved like that.
 func cellFor(r *shell.RecordView) (data string, fits bool) {
 	data = strings.ReplaceAll(r.Data, "\r\n", "\n")
 	return data, r.Binary == nil && shell.Printable(data) == data

@@ -138,7 +138,8 @@ func parseSheet(text string, l layout) (*sheet, error) {
 	return s, nil
 }
 
-// refuseDoubtful adds a fault for each comment that could be a row, whose first cell is an order's number or the like.
+// refuseDoubtful adds a fault for each comment that could be meant as a row, such as one whose first cell is an order
+// number like "# 12".
 func (s *sheet) refuseDoubtful(comments []*row, header *row) {
 	for _, r := range comments {
 		if r.number > header.number && s.columns[0] != nameColumn && s.cell(r, nameColumn) != "" {
@@ -164,7 +165,8 @@ func separatorOf(text string) rune {
 	return ','
 }
 
-// isComment also knows Excel's line that names the separator. It wants a space after the #, so that an error such as #N/A is reported.
+// isComment reports whether a row's first cell makes it a comment, or is Excel's line that names the separator. A
+// comment needs a space after the #, so that an error such as #N/A is reported.
 func isComment(cell string) bool {
 	return cell == "#" || strings.HasPrefix(cell, "# ") || strings.HasPrefix(cell, "sep=")
 }
@@ -246,7 +248,8 @@ func beginsWithName(r *row) bool {
 	return err == nil
 }
 
-// readHeader refuses a column that it does not know. If that were a misspelt "from" or "data", the rows would otherwise be written without.
+// readHeader reads the headings, and refuses a column that it does not know. If that were a misspelt "from" or "data",
+// the rows would otherwise be written without it.
 func (s *sheet) readHeader(headings []string, l layout) error {
 	var all, ignored []column
 	for _, heading := range headings {

@@ -37,7 +37,8 @@ func (a *App) write(cmd *cobra.Command, batch *own.Batch, path string, l layout)
 			batch.Connect(c, a.job, a.isNewJob)
 			err = a.check(ctx, c, open, s.distinct())
 		}
-		// Another run of the job may have done a row since it was found open, so that the name no longer suits it.
+		// A row may have failed its check only because another run of the job has just done it. So look for stored
+		// results again.
 		if err == nil && slices.ContainsFunc(open, func(r *row) bool { return r.err != nil }) {
 			open, err = a.withoutResult(c.Verifier(), open)
 		}
@@ -88,14 +89,15 @@ func (a *App) openRows(ctx context.Context, c *client.Client, cmd *cobra.Command
 	return open, nil
 }
 
-// check leaves an error in each row that would be refused. It never looks up a name that is to be claimed.
-// Beside those rows, all has the ones that are done.
+// check leaves an error in each of rows that would be refused. It never looks up a name that is to be claimed. all has
+// those rows, and also the ones that are done.
 func (a *App) check(ctx context.Context, c *client.Client, rows, all []*row) error {
 	pending, err := owner.Files{Store: a.Files(c.Verifier())}.Pending()
 	if err != nil {
 		return err
 	}
-	// What a name will be is not known while it has a record with no outcome. Its row meets the same checks once that is settled.
+	// Skip a name that has a record with no outcome, since its state is not known. Its row is checked once that record
+	// is settled.
 	var settled []*row
 	for _, r := range rows {
 		_, isPending := slices.BinarySearch(pending, r.name)
@@ -147,7 +149,8 @@ func (a *App) carryOut(ctx context.Context, c *client.Client, batch *own.Batch, 
 	return nil
 }
 
-// unfinishedCode is for a job that the registry has left unanswered. Unavailable says that no run of it has changed anything.
+// unfinishedCode returns the exit code of a job that the registry has left unanswered. Unavailable promises that no run
+// of it has changed anything, so the code is Unknown if any row is saved or may be.
 func unfinishedCode(rows []*row) exit.Code {
 	if slices.ContainsFunc(rows, func(r *row) bool { return r.result == string(owner.Saved) || r.inDoubt }) {
 		return exit.Unknown

@@ -139,8 +139,8 @@ func (u *User) LeavePending(args ...string) (said string) {
 	return output.String() + err.Error()
 }
 
-// A usersConn is a server's end of a connection. A server may read a write after its command has ended, so what becomes of the
-// write is settled by the connection that brought it, and not by the command that is running then.
+// A usersConn is a server's end of a connection. Whether a write is dropped is decided when its connection is made, and
+// not when the write is read, since a server may read it after its command has ended.
 type usersConn struct {
 	transport.Conn
 	user  *User

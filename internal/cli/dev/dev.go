@@ -107,7 +107,7 @@ func (c *Cluster) open() error {
 	if err := c.checkAddrs(); err != nil {
 		return err
 	}
-	// The genesis file comes last: until it exists, nothing has been signed and the directory can be made afresh.
+	// Write the genesis file last. Until it exists, nothing has been signed, and the directory can be made afresh.
 	if isNew {
 		if err := files.WriteJSON(files.Replace, GenesisPath(c.Dir), c.Genesis); err != nil {
 			return err
@@ -119,8 +119,8 @@ func (c *Cluster) open() error {
 // unfinished is the file that marks a directory in which a registry is being made.
 const unfinished = "unfinished-registry"
 
-// begin marks the directory as one that may be made afresh. It refuses one with other files, since making a registry
-// removes what an earlier attempt has left, and "dev" is a common name for a directory of one's own.
+// begin marks the directory as one in which a registry is being made. It refuses a directory with other files. Making a
+// registry removes what an earlier attempt has left, and "dev" is a common name for a directory of one's own.
 func (c *Cluster) begin() error {
 	marker := filepath.Join(c.Dir, unfinished)
 	if _, err := os.Stat(marker); err == nil {
@@ -285,7 +285,8 @@ func (c *Cluster) Start(ctx context.Context, died func(error)) error {
 	path := filepath.Join(c.Dir, "dns")
 	gateway := &process{path: path, admin: admin, args: c.command("dns", admin, "--listen", c.DNS, "--dnssec-key", path+".key", "--anchor", c.AnchorPath())}
 
-	// All the operators share this machine, so no restore of it can leave some of them behind the others.
+	// It is safe to vouch for every operator. They all share this machine, so no restore of it can leave some of them
+	// behind the others.
 	vouching, stopVouching := context.WithCancel(ctx)
 	var vouchers sync.WaitGroup
 	defer vouchers.Wait()

@@ -13,7 +13,8 @@ import (
 // An origin is where a claim stands among the files of an import. The line of a draft is 0.
 type origin struct{ file, line int32 }
 
-// faults gathers all that is wrong with an import. Each fault may take days to settle with an applicant, so they must not come to light one by one.
+// faults gathers all that is wrong with an import. Each fault may take days to settle with an applicant, so they must
+// all be reported at once.
 type faults struct {
 	paths []string
 	found []fault

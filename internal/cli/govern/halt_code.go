@@ -10,8 +10,9 @@ import (
 	"github.com/ark-registry/ark/internal/server/rescue"
 )
 
-// A party copies its halt codes to its offline machine by hand, which nobody would do with care for 64 shards. So the shards that halt in
-// one command also get a joint code: a hash of their own codes, a hyphen, and their numbers as the bits of a hexadecimal number.
+// A party copies its halt codes to its offline machine by hand, and nobody would copy 64 shards' codes with care. So
+// the shards that halt in one command also get one joint code. That is a hash of their own codes, a hyphen, and the
+// shards' numbers as the bits of a hexadecimal number.
 
 // jointCode takes the codes of some shards, in the shards' order.
 func jointCode(shards []int, codes []string) string {
@@ -22,7 +23,8 @@ func jointCode(shards []int, codes []string) string {
 	return fmt.Sprintf("%s-%x", rescue.HaltCode(sha256.Sum256([]byte(strings.Join(codes, " ")))), bits)
 }
 
-// shardsOfJointCodes returns the shards for which one of the codes shows that the plan has a seat's present halt.
+// shardsOfJointCodes returns the shards for which one of some joint codes shows that the plan was made from a seat's
+// present halt.
 func (p *plan) shardsOfJointCodes(seat int, codes []string) (shown []int) {
 	for _, code := range codes {
 		_, suffix, _ := strings.Cut(code, "-")
@@ -41,8 +43,8 @@ func (p *plan) shardsOfJointCodes(seat int, codes []string) (shown []int) {
 	return shown
 }
 
-// haltsOf returns the codes of a seat's surveys. It has two only if its party has halted with a lost key's successor as well as with
-// that key. No joint code fits then, and the shard's own is needed.
+// haltsOf returns the halt codes of a seat's surveys. There are two only if its party has halted both with a lost key
+// and with that key's successor. No joint code fits then, and the shard's own code is needed.
 func haltsOf(seat int, account rescue.Account) (codes []string) {
 	for code, giver := range account.Halts {
 		if giver == seat {

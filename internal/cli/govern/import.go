@@ -71,8 +71,8 @@ Give the --ledger directory to "ark operator init --import".`,
 	return shell.Required(cmd, "ledger", "out")
 }
 
-// checkNoDataIn keeps an import from writing over a ledger that has lost its checkpoint. That looks just like what a killed import
-// leaves, and a rescue may need its pages.
+// checkNoDataIn keeps an import from writing over a ledger that has lost its checkpoint. Such a ledger looks just like
+// what a killed import leaves, and a rescue may need its pages.
 func checkNoDataIn(dir string, shards int) error {
 	for shard := range shards {
 		entries, err := os.ReadDir(serve.ShardDir(dir, shard))
@@ -175,7 +175,7 @@ func (im *importer) read(ctx context.Context, at origin, path string) error {
 	switch err := cmp.Or(lines.Err(), ctx.Err()); {
 	case errors.Is(err, bufio.ErrTooLong):
 		return exit.Errorf(exit.Invalid, "%s, line %d: too long for a line from \"ark genesis enrol\"", path, number)
-	case err == nil && entries == 0: // An "enrol" that has failed leaves such a file, and a name that misses the import can go to anybody.
+	case err == nil && entries == 0: // A failed "enrol" leaves an empty file. Refuse it, since a name that misses the import can go to anybody.
 		return exit.Errorf(exit.Invalid, "%s holds no claims: make it again with \"ark genesis enrol\", or leave it out", path)
 	default:
 		return err

@@ -21,7 +21,8 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// A plan is a rescue on its way from the server that worked it out to an offline key, and on to every operator.
+// A plan is the file that describes a rescue. It goes from the server that worked it out to the offline keys, and on to
+// every operator.
 type plan struct {
 	Format     string                      `json:"format"`
 	Registry   record.Digest               `json:"registry"`
@@ -30,7 +31,8 @@ type plan struct {
 	Changes    [][]byte                    `json:"roster_changes"` // all since the genesis
 	Unsigned   []byte                      `json:"rescue"`
 	Carried    [][][]byte                  `json:"carried"` // records, by shard
-	// Draft is the record of a change of roster that the rescue makes for want of its certificate.
+	// Draft is the record of a change of roster that may have been saved, but whose certificate is lost. The rescue
+	// makes that change itself.
 	Draft []byte `json:"draft,omitempty"`
 
 	verifier      *cert.Verifier
@@ -95,8 +97,8 @@ func (p *plan) open(v *cert.Verifier) (err error) {
 	return nil
 }
 
-// readPlans reads copies of one plan, and pools their signatures. Those do not cover the halts, and a liar may have added one to its
-// copy, so only the halts that every copy has are kept.
+// readPlans reads copies of one plan, and pools their signatures. The signatures do not cover the list of halts, to
+// which a liar may have added in its copy. So only the halts that every copy has are kept.
 func readPlans(v *cert.Verifier, paths ...string) (pooled *plan, _ error) {
 	for _, path := range paths {
 		p := new(plan)
@@ -127,10 +129,11 @@ func readPlans(v *cert.Verifier, paths ...string) (pooled *plan, _ error) {
 
 func (p *plan) message() []byte { return p.change.Rescue.Message(p.Registry, p.change.Record) }
 
-// fingerprint is for the parties to compare by another channel.
+// fingerprint returns a hash of the plan, which the parties compare by another channel.
 func (p *plan) fingerprint() record.Digest { return sha256.Sum256(p.message()) }
 
-// draftMade returns the fingerprint of the draft whose change the plan makes, or "". The signatures do not cover the plan's word for that.
+// draftMade returns the fingerprint of the draft whose change the plan makes, or "". It checks that the plan really
+// makes it, since the signatures do not cover Draft.
 func (p *plan) draftMade() string {
 	draft, err := record.Parse(p.Draft)
 	if err != nil || !rescue.Makes(p.before, p.after, draft) {
@@ -139,9 +142,10 @@ func (p *plan) draftMade() string {
 	return own.DraftFingerprint(p.Registry, draft).String()
 }
 
-// checkSigner returns an error unless the plan was made from the present halt of an offline key's party, in every shard. An offline machine
-// has only the codes that the party has brought from its server by which to tell the plan of a rescue that was called off. The error does not
-// give the plan's own codes away, since whoever copied those would check nothing.
+// checkSigner returns an error unless the plan was made from the present halt of an offline key's party, in every
+// shard. Otherwise the key could sign the plan of an earlier rescue that was called off. An offline machine can tell
+// the two apart only by the codes that the party has brought from its server. The error does not show the plan's own
+// codes, since a party that copied those would check nothing.
 func (p *plan) checkSigner(key record.PublicKey, codes []string) error {
 	seat := slices.Index(p.before.Record.Owner.Keys, key)
 	if seat < 0 {

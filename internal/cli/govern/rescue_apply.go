@@ -38,9 +38,9 @@ do not halt and apply again: just use "ark operator run". To an operator that ha
 	})
 	cmd.Args = cobra.MinimumNArgs(1)
 	cmd.Flags().StringArrayVar(&flags.ledgers, "ledger", nil, "the `directory` with the ledger that the plan starts from, if that is not this operator's own; name one for each such shard, and more if it is damaged")
-	// --despite-unsurveyed lets a party that halted after the plan was made be one of those that restart. It is off because the plan of a rescue
-	// that was called off looks just the same. Give it once the signers have confirmed the plan. No gain was measured; see
-	// journal/bugs/plan-of-an-earlier-halt.md.
+	// --despite-unsurveyed lets a party that halted after the plan was made be one of those that restart. It is off by
+	// default because the plan of a rescue that was called off looks just the same. Give it once the signers have
+	// confirmed the plan. See journal/bugs/plan-of-an-earlier-halt.md.
 	cmd.Flags().BoolVar(&flags.unsurveyed, "despite-unsurveyed", false, "go on although the plan was not made from this directory's present halt, and keep a copy of its log")
 	return cmd
 }
@@ -49,7 +49,8 @@ func (a *App) applyPlan(all serve.Setups, paths []string, flags applyFlags) erro
 	return a.serve.Each(all, func(s *serve.OperatorSetup) error { return a.applyToShard(s, paths, flags) })
 }
 
-// applyToShard reads the plan for itself, since its verifier goes on to follow whatever changes of roster the shard's directory has.
+// applyToShard applies a rescue to one shard. It reads the plan anew for each, since the plan's verifier goes on to
+// follow whatever changes of roster that shard's directory has.
 func (a *App) applyToShard(s *serve.OperatorSetup, paths []string, flags applyFlags) error {
 	v := cert.NewOperatorVerifier(s.Registry)
 	p, err := readPlans(v, paths...)
@@ -71,7 +72,8 @@ func (a *App) applyToShard(s *serve.OperatorSetup, paths []string, flags applyFl
 		return err
 	}
 	defer data.Close()
-	// Whatever the directory holds now, the rollback guard remembers. Apply itself refuses a directory that has not halted.
+	// The rollback guard shows if the key has already run under this rescue, even if the directory has been restored
+	// since. Apply itself refuses a directory that has not halted.
 	if data.RanUnder >= p.after.Version() && errors.Is(members.CheckNotHalted(data), members.ErrHalted) {
 		return exit.Errorf(exit.Refused, "%w.\nUnless it has halted for a later one, delete the file \"halted\" in %s, and use \"ark operator run\".", rescue.ErrApplied, s.Data)
 	}
@@ -142,8 +144,9 @@ func (a *App) applyToShard(s *serve.OperatorSetup, paths []string, flags applyFl
 	return nil
 }
 
-// guardUnsurveyed refuses a halted directory whose survey the plan was not made from, since it may hold writes that the plan neither keeps
-// nor lists. If it is told to go on, it keeps a copy of the log. The ledger sets aside by itself whatever pages it gives up.
+// guardUnsurveyed refuses a halted directory whose survey the plan was not made from, since it may hold writes that the
+// plan neither keeps nor lists. If goOn is set, it keeps a copy of the log instead. The ledger needs no copy, as it
+// sets aside whatever pages it gives up.
 func guardUnsurveyed(s *serve.OperatorSetup, data disk.FS, p *plan, goOn bool) error {
 	if err := members.CheckNotHalted(data); !errors.Is(err, members.ErrHalted) {
 		return err // Applying the plan discards no log then.

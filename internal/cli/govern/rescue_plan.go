@@ -47,17 +47,17 @@ A plan says who owns every name, and only making it shows that it is true.`,
 	cmd.Flags().StringArrayVar(&flags.replacements, "replace", nil, "give a seat new keys or addresses, as `OPERATOR=SEAT-FILE`")
 	cmd.Flags().StringVar(&flags.draft, "draft", "", "the `file` of a change of roster that has been signed, and has no certificate; the rescue makes that change too")
 	cmd.Flags().StringArrayVar(&flags.lost, "lost", nil, "go on without the survey of this `operator`, and give up whatever only its disks hold")
-	// --despite-few-logs allows a rescue when fewer than five operators have a log. It is off because liars could then choose an old
-	// checkpoint, and so undo saved writes. Give it once no further log can be found. No gain was measured; see journal/rescue.md and
-	// journal/bugs/mirror-rescue.md.
+	// --despite-few-logs allows a rescue when fewer than five operators have a log. It is off by default because liars
+	// could then choose an old checkpoint, and so undo saved writes. Give it once no further log can be found. See
+	// journal/rescue.md and journal/bugs/mirror-rescue.md.
 	cmd.Flags().BoolVar(&flags.fewLogs, "despite-few-logs", false, "go on although all the operators that still have a log could be liars")
-	// --despite-newer-checkpoint allows a rescue when the newest ledger is gone, or a liar claims a newer one. It is off because the plan
-	// may then give up saved writes. Give it once every operator and mirror has been asked for that ledger. No gain was measured; see
-	// journal/bugs/mirror-rescue.md.
+	// --despite-newer-checkpoint allows a rescue when the newest ledger is gone, or a liar claims a newer one. It is
+	// off by default because the plan may then give up saved writes. Give it once every operator and mirror has been
+	// asked for that ledger. See journal/bugs/mirror-rescue.md.
 	cmd.Flags().BoolVar(&flags.newerCheckpoint, "despite-newer-checkpoint", false, "go on although a source shows a newer checkpoint than any sound ledger has")
-	// --despite-outgoing-operator allows a rescue just after the replacement of an operator that is gone for good. It is off because one
-	// that still runs could help the old roster to save writes, which would be lost. Give it once that server is known to have stopped. No
-	// gain was measured; see journal/bugs/outgoing-not-halted.md.
+	// --despite-outgoing-operator allows a rescue just after the replacement of an operator that is gone for good. It
+	// is off by default because one that still runs could help the old roster to save writes, which would be lost. Give
+	// it once that server is known to have stopped. See journal/bugs/outgoing-not-halted.md.
 	cmd.Flags().BoolVar(&flags.outgoing, "despite-outgoing-operator", false, "go on although an operator that has just been replaced may still be running")
 	// --despite-rivals allows a rescue when two sources name different winners, and nothing tells which is true. It is off because one
 	// of the two may have been saved. Give it once the owners have been asked for their certificates: see journal/rescue.md.

@@ -62,7 +62,8 @@ func (a *App) signPlan(path string, keyFiles, codes, dropped []string, review bo
 	if err != nil {
 		return err
 	}
-	// A change that was saved has nine signers, and so has the rescue. So an honest party finds it here, even if no survey shows it.
+	// Refuse if this key has signed another draft of the same roster version, which may have been saved. A saved change
+	// has nine signers, and so has the rescue. So some honest party finds it here, even if no survey shows it.
 	if rival, note, err := a.own.RivalDraft(v, p.after.Version(), keyFiles, keys, append(dropped, p.draftMade())...); err != nil {
 		return err
 	} else if rival != "" {
@@ -74,7 +75,7 @@ func (a *App) signPlan(path string, keyFiles, codes, dropped []string, review bo
 		a.reportPlan(p, path)
 		return nil
 	}
-	// A key that has signed is bound to the plan, so none does until all have been checked.
+	// Check all the keys before any signs, since a key that has signed is bound to this plan.
 	for _, key := range keys {
 		if err := p.checkSigner(key.Public(), codes); err != nil {
 			return err
@@ -93,8 +94,9 @@ func (a *App) signPlan(path string, keyFiles, codes, dropped []string, review bo
 }
 
 func (a *App) signPlanWith(p *plan, key record.Signer) error {
-	// The note is durable before the signature exists. It binds the key until there has been a rescue, whatever else the roster
-	// has done: liars could otherwise have a second plan signed by showing a change that they had hidden.
+	// Store a note before signing, so that the key never signs a second plan. The note binds the key until there has
+	// been a rescue, whatever else the roster has done. Liars could otherwise get a second plan signed by revealing a
+	// change that they had hidden.
 	note := a.RegistryPath(p.verifier, fmt.Sprintf("rescue-%d-%.16s", len(p.verifier.Rescues())+1, key.Public()))
 	fingerprint := p.fingerprint().String() + "\n"
 	err := files.Create(note, []byte(fingerprint), 0o644)

@@ -65,8 +65,9 @@ genesis.json also follows those in a genesis.rosters beside it.`,
 	return cmd
 }
 
-// handOut saves the changes of roster, unless the one that is held for a roster which has been proven is not that very record. Retired
-// keys can certify a change again with other signatures, and the next change would not follow that.
+// handOut saves the changes of roster to a file. It refuses if the change that it holds for the proven roster is a
+// different record from the registry's. Retired keys can certify a change again with other signatures, and the next
+// change would not follow that record.
 func handOut(v *cert.Verifier, proven *roster.Roster, path string) error {
 	if held := v.RosterAt(proven.Version()); held != nil && held.Record.Digest() != proven.Record.Digest() {
 		return exit.Errorf(exit.Invalid, "nothing was saved: the change to roster %d that is known here has other signatures than the registry's, so a retired key has leaked.\n"+
@@ -136,7 +137,8 @@ The same serves for an operator's new key or new address.`,
 	return shell.Required(cmd, "replace", "out")
 }
 
-// findSeat takes an operator's name, or else a seat's number. Names come first, since a liar may have chosen another's number for one.
+// findSeat takes an operator's name, or else a seat's number. Names are tried first, since a liar may have named itself
+// after another seat's number.
 func findSeat(r *roster.Roster, operator string) (int, error) {
 	switch seats := seatsCalled(r.Operators, operator); {
 	case len(seats) == 1:

@@ -15,9 +15,10 @@ func (a *App) rosterSubmitCommand() *cobra.Command {
 	var handover bool
 	var without []string
 	cmd := a.own.SubmitCommand()
-	// --handover lets a seat be replaced while four other operators are down, by counting that seat as live. It is off because the command
-	// cannot check the promise, and the registry stops if it is broken. Give it only if both of the conditions in its help hold. No gain
-	// was measured; see journal/changing-the-roster.md and journal/bugs/moved-seat-counted.md.
+	// --handover lets a seat be replaced while four other operators are down, by counting that seat as live. It is off
+	// by default because the command cannot check the promise, and the registry stops if it is broken. Give it only if
+	// both of the conditions in its help hold. See journal/changing-the-roster.md and
+	// journal/bugs/moved-seat-counted.md.
 	cmd.Flags().BoolVar(&handover, "handover", false, "the outgoing operator will run until its epoch ends, and the new key has a prepared directory, so count that seat as live")
 	// --without keeps one party from holding up a new revision of the rules. It is off because an operator that is left behind is one of the
 	// four faults until it upgrades. Give it for a party that is down for long, or will not say that it has upgraded. See journal/revisions.md.

@@ -108,14 +108,15 @@ func (a *App) auditDirectory(ctx context.Context, v *cert.Verifier, before audit
 	if err != nil {
 		return a.auditError(v, err)
 	}
-	if warning == "" { // Otherwise the checkpoint may be forged, and the true registry would then pass for a fork.
+	if warning == "" { // After a warning the checkpoint may be forged. If it were remembered, the true registry would later pass for a fork.
 		warning = a.remember(v, report)
 	}
 	a.reportAudit(warning, report)
 	return nil
 }
 
-// remember keeps the checkpoints of some reports. It returns a warning if it cannot, since the audit stands anyway.
+// remember stores the checkpoints of some reports, for the next audit to extend. A failure is only a warning, since
+// this audit stands anyway.
 func (a *App) remember(v *cert.Verifier, reports ...audit.Report) (warning string) {
 	for _, r := range reports {
 		if err := a.rememberAudit(v, r); err != nil {
@@ -126,8 +127,9 @@ func (a *App) remember(v *cert.Verifier, reports ...audit.Report) (warning strin
 	return warning
 }
 
-// learnRosters returns a Verifier for a directory that is of a later roster than is known here. It asks the operators first, since retired
-// keys could have forged the rosters in the directory. If none answers it follows those with a warning, but does not remember them.
+// learnRosters returns a Verifier for auditing a directory whose roster is later than any known here. It asks the
+// operators first, since retired keys could have forged the rosters in the directory. If no operator answers, it
+// follows the directory's rosters with a warning, but does not remember them.
 func (a *App) learnRosters(ctx context.Context, dir disk.FS) (v *cert.Verifier, warning string, _ error) {
 	a.Notef("the roster has changed; asking the operators for it")
 	unanswered := a.Briefly(ctx, func(ctx context.Context, c *client.Client) error {
@@ -150,7 +152,8 @@ func (a *App) learnRosters(ctx context.Context, dir disk.FS) (v *cert.Verifier, 
 	return v, warning, nil
 }
 
-// reportAudit puts any warning in the JSON, since a program does not read what a person has been told on standard error.
+// reportAudit prints the result of an audit. It includes any warning in the JSON, since a program does not read
+// standard error.
 func (a *App) reportAudit(warning string, reports ...audit.Report) {
 	type view struct {
 		Shard      int           `json:"shard"`

@@ -55,7 +55,7 @@ func (a *App) followAudit(ctx context.Context, v *cert.Verifier, before audit.Me
 	}
 	for ; ctx.Err() == nil; sleep(ctx, every) {
 		for _, c := range copies {
-			if err := c.open(v); err != nil { // It says nothing of the registry, so it must not raise an auditor's alarm.
+			if err := c.open(v); err != nil { // A fault of our own copy says nothing of the registry, so it must not raise an auditor's alarm.
 				return exit.With(exit.Error, err)
 			}
 			report, err := a.auditNext(ctx, v, before, c)

@@ -28,8 +28,8 @@ func (a *App) auditedPath(v *cert.Verifier, shard int) string {
 	return a.RegistryPath(v, fmt.Sprint("last-audit-", shard))
 }
 
-// lastAudited returns what was last audited here. It fails if that cannot be read,
-// since to start afresh would let a second history pass.
+// lastAudited returns the checkpoints that were last audited here. It fails if they cannot be read, since to start
+// afresh would let a second history pass.
 func (a *App) lastAudited(v *cert.Verifier) (audit.Memory, error) {
 	last := audit.Memory{}
 	for shard := range v.Shards() {
@@ -43,7 +43,7 @@ func (a *App) lastAudited(v *cert.Verifier) (audit.Memory, error) {
 		}
 		k := new(cert.CertifiedCheckpoint)
 		encoded, err := base64.StdEncoding.DecodeString(strings.TrimSpace(text))
-		// It may be of keys that have been retired since, so only its own digest is checked.
+		// The checkpoint's signers may have retired since, so check only its own digest.
 		if err != nil || codec.Decode(encoded, k) != nil || k.Shard != shard || !isIntact(k) {
 			return nil, exit.Errorf(exit.Error, "%s is damaged, so this audit cannot be compared with the last. "+
 				"To begin afresh, remove that file.", path)
@@ -70,8 +70,8 @@ func (a *App) rememberAudit(v *cert.Verifier, r audit.Report) error {
 	return home.WriteNote(path, auditedFormat, append(text, '\n'))
 }
 
-// auditError is shell.AuditError, but first saves the evidence of a fork. The checkpoint that was audited before stays
-// the one to extend, so every later audit fails too.
+// auditError is like shell.AuditError, but first saves the evidence of a fork. The checkpoint that was audited before
+// stays the one to extend, so every later audit fails too.
 func (a *App) auditError(v *cert.Verifier, err error) error {
 	fork, ok := errors.AsType[*audit.Fork](err)
 	if !ok {

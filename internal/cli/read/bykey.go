@@ -10,8 +10,9 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// defaultMaxGiven has room for a registrar's portfolio that has just changed hands, and still bounds what a stranger can make a key's
-// holder wait for.
+// defaultMaxGiven bounds the names that are listed although others gave them to the key without its signature. It has
+// room for a registrar's portfolio that has just changed hands, and still limits how long a stranger can make a key's
+// holder wait.
 const defaultMaxGiven = 100_000
 
 // A search is what the ledger, or mirrors' indexes, have shown of some keys' names.
@@ -80,7 +81,8 @@ func (s search) holding(name string, keys keySet) holding {
 	return h
 }
 
-// checkGiven tells the user if names that were given are left out. That fails the list, unless they chose the limit.
+// checkGiven tells the user if some names that were given to the key are left out. That is an error, unless the user
+// chose the limit.
 func (a *App) checkGiven(s search, f listFlags) error {
 	if !s.MoreGiven {
 		return nil

@@ -12,8 +12,8 @@ import (
 	"github.com/ark-registry/ark/internal/cli/home"
 )
 
-// mostVersionsCompared bounds the walk from a lookup back to the home's certificate. A name's later owner chooses how
-// long that is.
+// mostVersionsCompared bounds the walk from a lookup back to the home's certificate. A name's later owner can make that
+// any length.
 const mostVersionsCompared = 4096
 
 // A heldProof is the newest certificate that the home has of a name. It is read before the lookup begins, since
@@ -36,8 +36,8 @@ func (a *App) newestHeld(v *cert.Verifier, name string) heldProof {
 	return heldProof{held.Certificates[0], a.NamePath(v, name, file)}
 }
 
-// checkAgainst fails if a lookup and the home's certificate cannot be of one history, and both are valid. If that
-// certificate no longer counts, a rescue or retired keys explain the difference, and it only warns.
+// checkAgainst fails if a lookup and the home's certificate are both valid, but cannot belong to one history. If the
+// certificate is no longer valid, a rescue or retired keys explain the difference, and it only warns.
 func (a *App) checkAgainst(ctx context.Context, c *client.Client, held heldProof, result *client.Result) error {
 	if held.Certified == nil {
 		return nil

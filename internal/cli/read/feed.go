@@ -8,8 +8,8 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// A look reads at most feedRecords of the feed, and recordsPerLookup more for each name that is watched. Beyond that, as in a landrush,
-// it takes fewer bytes to look the names up.
+// feedRecords is the most records of the feed that one poll reads, plus recordsPerLookup for each name that is watched.
+// If the feed has more, as in a landrush, it takes fewer bytes to look the names up.
 const feedRecords, recordsPerLookup = 4096, 4
 
 // A watcher looks its names up once, and then finds their changes in the feed of all changes.
@@ -50,12 +50,13 @@ func (w *watcher) begin(name string) (*watched, error) {
 	return w.beginWatch(w.client.Verifier(), name)
 }
 
-// look reports what has changed since the last look.
+// look polls once, and reports what has changed since the last look.
 func (w *watcher) look(ctx context.Context) {
 	if len(w.list) == 0 {
 		return
 	}
-	// A change of roster may be a rescue, or expose a forgery. Either can take back a version that a lookup showed and the feed never had.
+	// After a change of roster, look the names up again. It may be a rescue, or expose a forgery, and either can take
+	// back a version that a lookup showed and the feed never had.
 	followed := w.cursor != "" && w.readFeed(ctx) && w.under == w.client.Verifier().Roster()
 	if !followed {
 		brief, cancel := context.WithTimeout(ctx, w.Timeout)
@@ -65,7 +66,8 @@ func (w *watcher) look(ctx context.Context) {
 	}
 	due := slices.DeleteFunc(slices.Clone(w.list), func(each *watched) bool { return followed && !each.unreadable })
 	w.lookUp(ctx, due)
-	// A manager's record may in turn bring name servers. The feed has every change that comes after these lookups.
+	// Repeat until no name is added, since a manager's record may in turn have name servers in other names. The feed
+	// has every change that comes after these lookups.
 	for added := w.followTrusted(); len(added) > 0 && ctx.Err() == nil; added = w.followTrusted() {
 		w.lookUp(ctx, added)
 	}

@@ -17,8 +17,9 @@ type servedView struct {
 	Warning string           `json:"warning,omitempty"`
 }
 
-// viewServed returns nil for any other name. If a name that it refers to cannot be proven, the view has only a warning: the owner
-// must still be able to read her own record, and a manager could make a history too long to read in time.
+// viewServed returns the view of a name that has an $INCLUDE line or a lapsed name server, and nil for any other. If a
+// name that it refers to cannot be proven, the view has only a warning. The owner must still be able to read her own
+// record, and a manager could make a history too long to read in time.
 func (a *App) viewServed(ctx context.Context, c *client.Client, result *client.Result) *servedView {
 	if result.Record == nil || !result.Fresh {
 		return nil

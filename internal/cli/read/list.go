@@ -42,7 +42,8 @@ func (a *App) lookupAll(ctx context.Context, c *client.Client, names []string) (
 	return c.LookupAll(ctx, names, a.Timeout)
 }
 
-// lookupQuietly is lookupAll, but private for each name that is not known to have been claimed. A server could otherwise claim it first.
+// lookupQuietly is like lookupAll, but hides from the servers each name that is not known to have been claimed. A
+// server could otherwise claim it first.
 func (a *App) lookupQuietly(ctx context.Context, c *client.Client, names []string, isKnown func(name string) bool) ([]*record.Record, []error) {
 	known := make([]bool, len(names))
 	parallel.For(len(names), len(names) > 1, func(i int) { known[i] = isKnown(names[i]) })
@@ -116,8 +117,9 @@ a name, but can leave one out, so never destroy a key on the strength of that li
 		},
 	}
 	cmd.Flags().StringArrayVarP(&extra, "key", "k", nil, "a `key` of yours, or its file, whose names to find")
-	// --quick takes a time that follows the key's names, and not the registry's size. It is off because a mirror
-	// can then hide a name. Give it to look a large registry over. See journal/whole-lists.md.
+	// --quick asks mirrors' indexes, and so takes a time that depends on the key's names, and not on the registry's
+	// size. It is off by default because a mirror can then hide a name. Give it for a quick look at a large registry.
+	// See journal/whole-lists.md.
 	cmd.Flags().BoolVar(&f.quick, "quick", false, "find a --key's names through mirrors, which can leave one out")
 	cmd.Flags().IntVar(&f.maxGiven, "max-given", defaultMaxGiven,
 		"the greatest `number` of names to show that were merely given to a --key")
@@ -167,7 +169,7 @@ func (a *App) list(ctx context.Context, c *client.Client, sought []record.Public
 	if len(holdings) > 0 || failure == nil {
 		a.Report(report, func() { a.printHoldings(holdings, len(sought) > 0) })
 	}
-	// A list that may lack names must not pass for whole.
+	// Fail after printing, so that a list that may lack names does not pass for complete.
 	if err := cmp.Or(failure, a.checkGiven(found, f)); err != nil {
 		return err
 	}
@@ -187,7 +189,8 @@ func (a *App) findNames(ctx context.Context, c *client.Client, keys []record.Pub
 	return a.scanLedger(ctx, c, keys, f.maxGiven)
 }
 
-// compareHoldings puts the names that were merely given last, so that junk does not bury the others.
+// compareHoldings orders the lines of a list. Names that others have merely given to the key come last, so that junk
+// does not bury the rest.
 func compareHoldings(a, b holding) int {
 	switch aGiven, bGiven := a.State == "given", b.State == "given"; {
 	case aGiven == bGiven:
@@ -210,7 +213,7 @@ func holdingOf(name string, r *record.Record, keys keySet) holding {
 		return holding{name, "not yours", view, "none of its keys has been used here"}
 	case held < r.Owner.Threshold:
 		return holding{name, "shared", view, fmt.Sprintf("you have %d of the %d keys needed", held, r.Owner.Threshold)}
-	case len(r.Owner.Keys)-held >= r.Owner.Threshold: // Anyone can name anyone's key in an owner.
+	case len(r.Owner.Keys)-held >= r.Owner.Threshold: // Anybody can add anybody's key to an owner, and the other keys can sign without it.
 		return holding{name, "shared", view, "keys that have not been used here can change or take it without you"}
 	default:
 		return holding{name, "yours", view, ""}

@@ -55,9 +55,9 @@ It exits with 8 if the answer contradicts the newest certificate of the name in 
 			return a.Connected(cmd.Context(), func(ctx context.Context, c *client.Client) error { return a.show(ctx, c, name, f) })
 		},
 	}
-	// --allow-stale still shows a record while fewer than 9 operators answer. It is off because that record may name a former owner. Give
-	// it in an outage, when an old answer is better than none. No gain was measured; journal/bugs/old-mirror-answers.md says how old such an
-	// answer can be.
+	// --allow-stale still shows a record while fewer than 9 operators answer. It is off by default because that record
+	// may name a former owner. Give it in an outage, when an old answer is better than none.
+	// journal/bugs/old-mirror-answers.md says how old such an answer can be.
 	cmd.Flags().BoolVar(&f.allowStale, "allow-stale", false, "if freshness cannot be proven, accept a certified record that may be out of date")
 	cmd.Flags().StringVarP(&f.out, "out", "o", "", "write the record's certificate to this `file`")
 	// --proof saves a lookup for somebody else to check, and --challenge shows them that it was made after they chose that text. They are
@@ -100,7 +100,8 @@ func (a *App) show(ctx context.Context, c *client.Client, name string, f lookupF
 			return err
 		}
 	}
-	// What only an outgoing roster has signed is shown, and nothing is built on it.
+	// Note the record in the home only if it is fresh, or its certificate is valid today. One that only an outgoing
+	// roster has signed is shown, but nothing is built on it.
 	if result.Record != nil && (result.Fresh || c.Verifier().Certified(result.Certified()) == nil) {
 		if result.Fresh || result.Record.Version > a.LastSeen(c.Verifier(), name).Version {
 			a.NoteSeen(c.Verifier(), result.Record)

@@ -48,7 +48,7 @@ names each such write, with the command that submits it again, and exits with 3.
 }
 
 func (a *App) renew(ctx context.Context, c *client.Client, paths []string) error {
-	// Only the newest roster says which keys have retired.
+	// Fetch the newest roster first, since only that says which keys have retired.
 	brief, cancel := context.WithTimeout(ctx, a.Timeout)
 	defer cancel()
 	if _, err := home.NewestRoster(brief, c); err != nil {
@@ -80,15 +80,16 @@ func oldestFirst(paths []string) []string {
 		if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() { // A pipe can be read only once.
 			continue
 		}
-		if file, _ := certfile.Parse(path); len(file.Certificates) > 0 { // Its turn will show what is wrong with it.
+		if file, _ := certfile.Parse(path); len(file.Certificates) > 0 { // An error is ignored here, and reported when the file is renewed.
 			versions[path] = file.Certificates[0].Record.Version
 		}
 	}
 	return slices.SortedStableFunc(slices.Values(paths), func(a, b string) int { return cmp.Compare(versions[a], versions[b]) })
 }
 
-// maxLater is how many later versions a renewed certificate may hold, unless it is wanted in particular. If each of a name's certificates
-// held all the later ones, their size would grow with the square of their number.
+// maxLater is how many later versions a renewed certificate may include, unless that certificate is wanted in
+// particular. If each of a name's certificates held all the later versions, their size would grow with the square of
+// their number.
 const maxLater = 16
 
 // A renewal is one run of "ark renew". Its exported fields are the result.
@@ -108,8 +109,8 @@ type renewal struct {
 // renewalsAtOnce is how many names are renewed side by side.
 const renewalsAtOnce = 512
 
-// home renews the certificates of every name in the home, side by side. It stops after a whole window of names has had
-// no answer, so that an outage is reported in seconds however many there are.
+// home renews the certificates of every name in the home, in parallel. It stops once a whole window of names has had no
+// answer, so that an outage is reported in seconds however many names there are.
 func (r *renewal) home(ctx context.Context) {
 	store := r.app.Files(r.client.Verifier())
 	found, err := store.Scan("*.cert")
@@ -164,8 +165,8 @@ func (r *renewal) write(path string, file cert.File) error {
 	return r.app.WriteCertificate(r.client.Verifier(), r.inHome, filepath.Base(path), file)
 }
 
-// name renews the certificates in one name's directory. The newest goes first, which shows how old the others are if it needs renewing. They follow from the
-// oldest, so that the name's history is fetched once.
+// name renews the certificates in one name's directory. The newest goes first, since its renewal shows how far behind
+// the others are. The rest follow from the oldest, so that the name's history is fetched only once.
 func (r *renewal) name(ctx context.Context, paths []string) {
 	version := func(path string) (number uint64) {
 		_, _ = fmt.Sscanf(filepath.Base(path), "%d", &number) // A file that the user has put there counts as the oldest.
@@ -175,7 +176,7 @@ func (r *renewal) name(ctx context.Context, paths []string) {
 	slices.SortFunc(paths, func(a, b string) int { return cmp.Or(cmp.Compare(version(a), version(b)), cmp.Compare(len(a), len(b))) })
 	at := slices.IndexFunc(paths, func(path string) bool { return version(path) == version(paths[len(paths)-1]) })
 	newest := paths[at]
-	if at > 0 && !r.isFromBeforeARescue(newest) { // Lost writes are named in the order in which to submit them.
+	if at > 0 && !r.isFromBeforeARescue(newest) { // After a rescue, keep the order, so that lost writes are named in the order in which to submit them.
 		paths = slices.Concat([]string{newest}, paths[:at], paths[at+1:])
 	}
 	for _, path := range paths {
@@ -186,7 +187,7 @@ func (r *renewal) name(ctx context.Context, paths []string) {
 }
 
 func (r *renewal) isFromBeforeARescue(path string) bool {
-	file, _ := r.read(path) // Its turn will show what is wrong with it.
+	file, _ := r.read(path) // An error is ignored here, and reported when the file is renewed.
 	return slices.ContainsFunc(file.Certificates, func(c *cert.Certified) bool { return errors.Is(r.client.Verifier().Certified(c), cert.ErrRescued) })
 }
 
@@ -211,7 +212,7 @@ func (r *renewal) rewrite(ctx context.Context, path string, wanted bool) (*[]str
 		return nil, err
 	}
 	isLookup := len(file.Certificates) == 0
-	if isLookup { // It may be its owner's only copy of a write that a rescue has lost.
+	if isLookup { // A saved lookup may be its owner's only copy of a write that a rescue has lost.
 		file.Certificates = slices.DeleteFunc(certfile.CertificatesIn(file.Lookups), func(c *cert.Certified) bool { return !errors.Is(v.Certified(c), cert.ErrRescued) })
 	}
 	if len(file.Certificates) == 0 {
@@ -227,7 +228,8 @@ func (r *renewal) rewrite(ctx context.Context, path string, wanted bool) (*[]str
 		if !errors.Is(err, cert.ErrRetired) {
 			return nil, exit.Errorf(exit.Invalid, "%s is not valid in registry %.16s: %w", path, v.ID(), err)
 		}
-		// One from before a rescue is fetched however old it is, since its owner must be told if the write is lost.
+		// A certificate from before a rescue is renewed however old it is, since its owner must be told if the write is
+		// lost.
 		rescued := errors.Is(err, cert.ErrRescued)
 		if !wanted && !rescued && r.isOld(old.Record) {
 			return &r.Left, nil

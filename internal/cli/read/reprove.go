@@ -13,8 +13,9 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// proveAgain takes a file that is in order, but for keys that have been retired since. It asks today's operators for proofs of the same
-// facts, and returns those. Evidence, and a lookup of a name that had never been claimed, cannot be proven again, and stay as they are.
+// proveAgain is for a file that would verify, except that its signers have since retired. It asks today's operators for
+// proofs of the same facts, and returns those. Evidence, and a lookup of a name that had never been claimed, cannot be
+// proven again, and stay as they are.
 func (a *App) proveAgain(ctx context.Context, c *client.Client, old cert.File) (cert.File, error) {
 	v, fresh := c.Verifier(), cert.File{Evidence: old.Evidence}
 	certificates := old.Certificates
@@ -61,7 +62,8 @@ func (a *App) dateAgain(ctx context.Context, c *client.Client, d *cert.Dated, he
 	return again, err
 }
 
-// notProvenAgain keeps the exit code of a retired proof, since nothing but retired keys then stands behind it.
+// notProvenAgain returns the error for a fact that today's operators do not confirm. Its exit code is Retired, since
+// only retired keys then stand behind the fact.
 func notProvenAgain(what string, why error) error {
 	return exit.Errorf(exit.Retired, "%s rests on keys that have been retired, and today's operators do not bear it out: %v\n"+
 		"If it is a write of yours, \"ark renew\" says whether a rescue has given it up.", what, why)

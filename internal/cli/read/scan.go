@@ -57,7 +57,8 @@ func (a *App) scanLedger(ctx context.Context, c *client.Client, keys []record.Pu
 	return s, nil
 }
 
-// A savedScan has a checksum, since a name that damage had changed would be left out of every later list.
+// A savedScan is the progress of a scan, as it is stored in the home. It has a checksum, since a name that a bad disk
+// had altered would be left out of every later list.
 type savedScan struct {
 	client.Scan
 	Sum record.Digest `json:"sum"`

@@ -74,7 +74,7 @@ type shardView struct {
 	Operators  []operatorView `json:"operators"`
 }
 
-// A logView is how a shard's log stands, by the word of most of its operators.
+// A logView is the state of a shard's log, as most of its operators report it.
 type logView struct {
 	Epoch  uint64 `json:"epoch"`
 	View   uint64 `json:"view"`
@@ -138,7 +138,8 @@ func viewShard(r *roster.Roster, shard int, all []client.Status) shardView {
 	}
 	backers, most := map[logView]int{}, r.Size().Liars()
 	for _, o := range view.Operators {
-		// An operator that is not live may have any old checkpoint, or have lost its ledger, and be the only one that answers.
+		// Count only live operators. One that is not may have any old checkpoint, or have lost its ledger, and may be
+		// the only one that answers.
 		if o.State == "live" && o.Checkpoint != nil && *o.Checkpoint+momentBehind >= view.Checkpoint {
 			view.Current++
 		}

@@ -8,8 +8,8 @@ import (
 	"github.com/ark-registry/ark/internal/cli/shell"
 )
 
-// printShards gives each shard one line. An operator that is down is usually down in all of them, so each of an operator's troubles is
-// told once, with the shards that it has it in.
+// printShards gives each shard one line. An operator that is down is usually down in all shards, so each of an
+// operator's troubles is printed once, with a list of the shards.
 func (a *App) printShards(shards []shardView) {
 	a.Printf("")
 	for _, s := range shards {

@@ -9,8 +9,9 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// describeUpgrade says who has yet to state, in every shard, that it can run the revision after the roster's. It returns "" if no
-// operator can. A liar may state any number, so no later revision is reported on.
+// describeUpgrade lists the operators that have yet to state, in every shard, that they can run the next revision of
+// the rules. It returns "" if no operator can. Revisions beyond the next are ignored, since a liar may state any
+// number.
 func describeUpgrade(r *roster.Roster, all []client.Status) string {
 	next := r.Rules.Revision + 1
 	var able, lagging roster.Set

@@ -11,14 +11,14 @@ import (
 // Whoever takes a name's manager, or the .ark name of one of its name servers, changes what DNS serves for it without
 // a new version of that name. So a watcher follows those names too, for as long as a record refers to them.
 
-// A trust is the names that rely on one other name.
+// A trust lists the watched names that rely on one other name, as their manager or for their name servers.
 type trust struct {
 	by []string
 	// since is the version at which a manager was first appointed by one of them, or 0 if it only has name servers.
 	since uint64
 }
 
-// trusted returns the names that have a say in those which the user has asked for, or have had one since the last look.
+// trusted returns the names that the user's names rely on, or have relied on since the last look.
 func (w *watcher) trusted() map[string]*trust {
 	all := map[string]*trust{}
 	add := func(target, by string) *trust {
@@ -65,8 +65,9 @@ func (w *watched) held() []*record.Record {
 	return slices.DeleteFunc(append(slices.Clone(w.replaced), w.last), (*record.Record).Free)
 }
 
-// followTrusted makes the list those names and the user's own. It returns the ones that it has added. A name that cannot be read
-// stays until it can, since what it did while it had a say has not been reported.
+// followTrusted updates the list of watched names to the user's own and those that they rely on. It returns the names
+// that it has added. A name that is no longer relied on, but cannot be read, stays until it can, since its last changes
+// have not been reported.
 func (w *watcher) followTrusted() (added []*watched) {
 	trusted := w.trusted()
 	w.list = slices.DeleteFunc(w.list, func(each *watched) bool {
@@ -82,7 +83,7 @@ func (w *watcher) followTrusted() (added []*watched) {
 	for name, t := range trusted {
 		if w.byName[name] == nil {
 			begun, err := w.begin(name)
-			if err != nil { // To start from the appointment passes over nothing.
+			if err != nil { // Starting from the manager's appointment instead misses nothing.
 				begun = &watched{name: name}
 			}
 			begun.appointed = t.since

@@ -245,7 +245,7 @@ func (a *App) reportVerified(v *cert.Verifier, found cert.File, challenged bool,
 	if len(standings) > 0 {
 		result.Warning = ""
 	}
-	// verdict returns the word for an entry of shownIn, and what prints how its name stands now.
+	// verdict returns the word for entry i of shownIn, and a function that prints how its name stands now.
 	verdict := func(i int) (string, func()) {
 		switch {
 		case standings == nil:

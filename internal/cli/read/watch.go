@@ -135,7 +135,7 @@ func (a *App) watch(ctx context.Context, c *client.Client, names []string, words
 			lastBeat = time.Now()
 			a.reportEvent(watchEvent{Name: "the watch", Event: "heartbeat"})
 		}
-		if a.Unprinted != nil { // A watch that went on in silence would pass for one that has nothing to report.
+		if a.Unprinted != nil { // Stop, since a watch that could not print would pass for one that has nothing to report.
 			return a.Unprinted
 		}
 		if a.deliver(ctx, post, f.every); ctx.Err() != nil {

@@ -11,7 +11,8 @@ import (
 // execPatience ends a command that hangs, so that it can be tried again.
 const execPatience = time.Minute
 
-// A courier gives what a watch has printed to the user's command. The text, which strangers write, is only ever the command's input.
+// A courier runs the user's command with what a watch has printed. Strangers write that text, so it is only ever the
+// command's input, and never an argument.
 type courier struct {
 	command string
 	waiting bytes.Buffer

@@ -11,8 +11,8 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// A scout reports the claims of names that resemble some words. No lookup can find those, so unlike a watcher it never skips a part
-// of the feed, however far behind it is.
+// A scout reports the claims of names that resemble some words. No lookup can find those, so unlike a watcher it never
+// skips a part of the feed, however far behind it is.
 type scout struct {
 	*App
 	client *client.Client
@@ -22,7 +22,8 @@ type scout struct {
 	feed   watched // for whether it can be read
 }
 
-// readFor reads the feed for so long at most, so that a backlog does not hold up the report of a theft. It reports whether more is waiting.
+// readFor reads the feed for at most limit, so that a backlog does not delay the watcher's report of a theft. It
+// reports whether more is waiting.
 func (s *scout) readFor(ctx context.Context, limit time.Duration) (isBehind bool) {
 	for began := time.Now(); time.Since(began) < limit; {
 		brief, cancel := context.WithTimeout(ctx, s.Timeout)

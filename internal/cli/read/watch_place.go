@@ -15,8 +15,8 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// A watchPlace is how far a watch that nobody is looking at has reported. It is saved only after the report, so a crash can repeat an
-// event and never drops one.
+// A watchPlace records how far an unattended watch has reported. It is saved only after each report, so a crash can
+// repeat an event but never drops one.
 type watchPlace struct {
 	Cursor client.Cursor           `json:"cursor,omitempty"` // of the search for look-alikes
 	Names  map[string]reportedName `json:"names,omitempty"`
@@ -31,8 +31,8 @@ type reportedName struct {
 	Rescue  uint64        `json:"rescue,omitempty"`
 }
 
-// loadWatchPlace returns the place of the watch that has these names and flags. Each has its own, since two that shared one would each
-// pass over what the other had reported.
+// loadWatchPlace returns the place of the watch that has these names and flags. Each such watch has its own place. If
+// two shared one, each would skip what the other had reported.
 func (a *App) loadWatchPlace(v *cert.Verifier, names []string, f watchFlags) (*watchPlace, error) {
 	identity := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %t", slices.Sorted(slices.Values(names)), slices.Sorted(slices.Values(f.like)), f.exec, f.past))
 	p := &watchPlace{path: a.RegistryPath(v, fmt.Sprintf("watch-%x", identity[:8]))}
@@ -43,8 +43,8 @@ func (a *App) loadWatchPlace(v *cert.Verifier, names []string, f watchFlags) (*w
 	return p, nil
 }
 
-// noteOrigins saves where the watch has begun, for the feed and for each name that has no place yet. That cannot wait for a report to
-// be delivered, or a restart would begin later, and pass over all that had happened in between.
+// noteOrigins saves where the watch has begun, for the feed and for each name that has no place yet. It must not wait
+// until a report is delivered, or a restart would begin later, and miss all that had happened in between.
 func (p *watchPlace) noteOrigins(w *watcher) error {
 	names := map[string]reportedName{}
 	for _, each := range w.list {
@@ -56,8 +56,9 @@ func (p *watchPlace) noteOrigins(w *watcher) error {
 	return p.write(names, p.Cursor)
 }
 
-// save notes what has been reported. While a name cannot be read the names' versions stay as they were, since a manager's turn to be
-// read comes only from the versions of the name that it served.
+// save stores what has been reported. While any name cannot be read, it keeps the old versions of all the names. A
+// restart learns which managers to read only from the versions of the names that they served, so it could otherwise
+// miss a manager's changes.
 func (p *watchPlace) save(w *watcher, cursor client.Cursor) error {
 	names := p.Names
 	if w.hasReadAll() {

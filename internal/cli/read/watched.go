@@ -29,7 +29,8 @@ type watched struct {
 	// origin is the version after which this run began to report, once that is known.
 	origin *reportedName
 
-	// replaced are the versions that this look has passed. The names that they refer to had a say in this one until then.
+	// replaced are the versions that this look has found to be superseded. The names that they refer to had a say in
+	// this name until then.
 	replaced []*record.Record
 
 	isAsked   bool     // by the user; any other is watched only while it serves one that is
@@ -37,7 +38,7 @@ type watched struct {
 	appointed uint64   // for a manager, the version to start from unless a later one has been seen here
 }
 
-// isLast reports whether nothing tells r from the version that was last reported.
+// isLast reports whether r may be the version that was last reported, as far as is known of that.
 func (w *watched) isLast(r *record.Record) bool {
 	last := home.Sighting{Version: w.version, Digest: w.digest}
 	if w.last != nil {
@@ -46,8 +47,9 @@ func (w *watched) isLast(r *record.Record) bool {
 	return r != nil && last.Is(r.Version, r.Digest())
 }
 
-// beginWatch starts from the version of a name that was last seen here, be it before a rescue, or else from the home's certificates. It fails
-// if the home cannot say which that was, since to start from the newest would pass over any change in between.
+// beginWatch starts from the version of a name that was last seen here, even before a rescue, or else from the home's
+// certificates. It fails if the home cannot say which that was, since to start from the newest would miss any change in
+// between.
 func (a *App) beginWatch(v *cert.Verifier, name string) (*watched, error) {
 	seen, rescue, err := a.ReadLastSeenEver(v, name)
 	if err == nil && seen.Version == 0 {
@@ -84,13 +86,13 @@ type watchEvent struct {
 
 // reportVersions reports each version up to newest, so that a change which was undone between two looks shows too.
 func (a *App) reportVersions(ctx context.Context, c *client.Client, w *watched, newest *record.Record) error {
-	if w.last == nil && w.appointed > w.version && newest != nil { // A record may name a version that is yet to come.
+	if w.last == nil && w.appointed > w.version && newest != nil { // An $INCLUDE line may name a version that does not exist yet.
 		w.version, w.digest, w.rescue = min(w.appointed, newest.Version), record.Digest{}, c.Verifier().LastRescue()
 		w.started = true
 	}
 	w.appointed = 0
 	switch {
-	case w.last == nil && w.version > 0 && w.rescue < c.Verifier().LastRescue(): // Its number may be another's now.
+	case w.last == nil && w.version > 0 && w.rescue < c.Verifier().LastRescue(): // After a rescue, that version number may belong to another record.
 		a.reportGivenUp(w, "may have been given up in a rescue")
 	case w.version > 0 && (newest == nil || newest.Version <= w.version) && !w.isLast(newest):
 		a.reportGivenUp(w, givenUp)

@@ -14,7 +14,8 @@ func (s *OperatorSetup) OpenArchive() (_ disk.FS, done func(), _ error) {
 	if s.Archive == "" {
 		return nil, func() {}, nil
 	}
-	// To make it would put the whole history on the wrong disk, if its own has not been mounted.
+	// Do not create the directory. If its disk has not been mounted, that would put the whole history on the wrong
+	// disk.
 	if _, err := os.Stat(s.Archive); errors.Is(err, os.ErrNotExist) {
 		return nil, nil, exit.Errorf(exit.Usage, "the archive %s does not exist. Mount its disk, or make an empty directory there, which the operator then fills", s.Archive)
 	}

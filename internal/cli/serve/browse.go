@@ -131,8 +131,8 @@ func isLocal(r *roster.Roster) bool {
 	return true
 }
 
-// privateRecords returns a dane.Finder's Records. People type a name into a browser to see whether it is taken, so a free one is hidden
-// from the servers, which could otherwise claim it first.
+// privateRecords returns the function by which a dane.Finder looks names up. It hides a free name from the servers,
+// which could otherwise claim it first. People do type a name into a browser to see whether it is taken.
 func privateRecords(c *client.Client) func(context.Context, string) (zone.Records, bool, error) {
 	reader := zone.NewReader(c)
 	return func(ctx context.Context, name string) (zone.Records, bool, error) {

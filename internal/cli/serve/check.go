@@ -159,7 +159,7 @@ func (s *OperatorSetup) describeData() (string, error) {
 	}
 	const damaged = "has a damaged file, which \"run\" will set aside and fetch again"
 	rostersErr := members.LoadRosters(data, v)
-	if rostersErr != nil && !errors.Is(rostersErr, disk.ErrReadOnly) { // It would set a damaged file aside.
+	if rostersErr != nil && !errors.Is(rostersErr, disk.ErrReadOnly) { // ErrReadOnly means that it has tried to set a damaged file aside.
 		return "", rostersErr
 	}
 	switch checkpoint, err := ledger.Stored(data, v); {
@@ -183,8 +183,9 @@ func (s *OperatorSetup) foreignData(holds string) error {
 		"Correct \"data\" or \"shard\" in it. Never copy files from one data directory to another.", s.Data, holds, s.Shard, s.Registry.ID())
 }
 
-// A label is the file that says which shard a data directory belongs to. The ledger says so too, but only from its first
-// checkpoint. Before then, an operator that started from another shard's directory would forget its own votes unawares.
+// A label is the file that says which shard a data directory belongs to. The ledger says so too, but only from its
+// first checkpoint. Before then, an operator that was started on another shard's directory would have forgotten its own
+// votes without knowing it.
 type label struct {
 	registry record.Digest
 	shard    int

@@ -32,7 +32,8 @@ func (s *OperatorSetup) Paths() custody.Paths {
 
 // lockData locks the data directory and its rollback guard, and makes sure that the directory is not another shard's.
 func (s *OperatorSetup) lockData() (*custody.Dir, error) {
-	// Root may be making these for an operator that runs as another user. That user is given the data directory, but not its parents.
+	// Create the parents readable by all. Root may be running this for an operator's user, who is given the data
+	// directory but not its parents.
 	if err := os.MkdirAll(filepath.Dir(filepath.Clean(s.Data)), 0o755); err != nil {
 		return nil, err
 	}
@@ -52,7 +53,8 @@ func (s *OperatorSetup) lockData() (*custody.Dir, error) {
 	return held, nil
 }
 
-// OpenData is lockData for an operator that may have run before. It tells of a restore, and reads the rosters.
+// OpenData is lockData for an operator that may have run before. It also reports if the directory has been restored,
+// and reads the rosters.
 func (a *App) OpenData(s *OperatorSetup) (*custody.Dir, error) {
 	data, err := s.lockData()
 	if err != nil {
@@ -76,8 +78,9 @@ func (s *OperatorSetup) adviseOnRosters() string {
 	return fmt.Sprintf("If there is a later roster, get its changes from someone whom you trust, and put them in %s. Retired keys could otherwise deceive it.", home.HandedOutWith(s.Genesis))
 }
 
-// mayHaveLostRosters reports whether an operator would start on the first roster only because it has lost its rollback guard with its data.
-// Keys that have left the roster since could then lead it into a registry of their own. An empty file of changes says that there are none.
+// mayHaveLostRosters reports whether an operator knows only the first roster because it has lost its rollback guard
+// along with its data. Keys that have left the roster since could then lead it into a registry of their own. An
+// administrator can declare that there have been no changes, with an empty file of changes.
 func (s *OperatorSetup) mayHaveLostRosters(found custody.Finding) bool {
 	_, err := os.Stat(home.HandedOutWith(s.Genesis))
 	return err != nil && s.rosters.Roster().Version() == 1 && found.RanUnder == 0 && found.Verdict() != custody.Current
@@ -124,7 +127,8 @@ the old place no longer starts, so one key cannot run on two machines.`,
 		step("in", "Let the operator start here, from a directory that has been moved out", a.moveIn, "ark operator run"))
 }
 
-// moveIn takes an empty directory only for a key that has been moved out, which could otherwise never start after its disk was lost.
+// moveIn carries out "ark operator move in". It accepts an empty directory only for a key that has been moved out of
+// here, since such a key could otherwise never start again after its disk was lost.
 func (a *App) moveIn(data *custody.Dir) error {
 	switch empty := data.Verdict() == custody.Empty; {
 	case empty && !data.Left:
@@ -135,8 +139,9 @@ func (a *App) moveIn(data *custody.Dir) error {
 	return data.MoveIn()
 }
 
-// awaitAlone waits for as long as another process answers for this key, or too few peers answer to tell. It is for an operator whose directory is empty or a copy,
-// and which may have been left running on another machine. Two processes with one key would contradict each other, and be convicted.
+// awaitAlone waits for as long as another process answers for this key, or too few peers answer to tell. Two processes
+// with one key would contradict each other, and be convicted. It is for an operator whose directory is empty or a copy,
+// since the original may have been left running on another machine.
 func (s *OperatorSetup) awaitAlone(ctx context.Context, log *slog.Logger, found custody.Finding) error {
 	const askFor, warnEvery = 2 * time.Second, time.Minute
 	c, err := client.Dial(ctx, client.Config{Genesis: s.Registry, Memory: client.NoMemory, RosterChanges: s.rosters.Changes(0)})
@@ -162,7 +167,8 @@ func (s *OperatorSetup) awaitAlone(ctx context.Context, log *slog.Logger, found 
 	return ctx.Err()
 }
 
-// whyWait returns what keeps awaitAlone waiting, or nothing. A machine that has had the key since its boot is no spare, and needs no answers.
+// whyWait returns the reason why awaitAlone must go on waiting, or "". If the key has run on this machine since it
+// booted, the machine is no spare, so it need not wait for peers to answer.
 func whyWait(key record.PublicKey, shard int, r *roster.Roster, accounts []client.Status, found custody.Finding) string {
 	answered := 0
 	for _, account := range accounts {

@@ -55,9 +55,8 @@ its names from one run to the next. Remove that directory to start over.`,
 		},
 	}
 	flags := cmd.Flags()
-	// More than one shard is off because each takes 13 more processes, which here share one machine. Ask for it to try a client against a
-	// registry that has several. The gain, in journal/separate-machines.md, needs machines of their own, and was not measured for "ark
-	// dev".
+	// One shard is the default, because each takes 13 more processes, which here share one machine and so gain no
+	// speed. Ask for more to try a client against a registry that has several.
 	flags.IntVar(&o.Shards, "shards", 0, "how many shards a new registry has (default 1)")
 	flags.IntVar(&o.Mirrors, "mirrors", 0, "how many mirrors a new registry has (default 5)")
 	flags.IntVar(&o.Port, "port", 7400, "a new registry takes two or three ports for each process, from this one up")

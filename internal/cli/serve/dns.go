@@ -67,10 +67,10 @@ With --upstream and --clients it needs none: make it the machine's only name ser
 	// is busy enough to need a mirror of its own.
 	flags.StringVar(&f.data, "data", "", "keep a copy of all names in this `directory`, to answer more queries a second")
 	flags.DurationVar(&f.MaxTTL, "max-ttl", dns.DefaultMaxTTL, "the cap on every TTL")
-	// --cache answers a repeated query without a new lookup, which takes about a quarter of a second across real distances. It is off
-	// because an answer is then no longer proven fresh, and a full cache holds up to 100 MB of data (journal/bugs/dns-unlimited.md). Turn it on, for a
-	// few seconds, where the same names are asked for often and such an age does no harm. Its gain was not measured: the rates in
-	// journal/dns.md are without it.
+	// --cache answers a repeated query without a new lookup, which takes about a quarter of a second across real
+	// distances. It is off by default because an answer is then no longer proven fresh, and a full cache holds up to
+	// 100 MB of data (journal/bugs/dns-unlimited.md). Turn it on, for a few seconds, where the same names are asked for
+	// often and such an age does no harm.
 	flags.DurationVar(&f.CacheFor, "cache", 0, "use each proof again for this long; answers may then be that much out of date")
 	flags.IntVar(&f.CacheNames, "cache-names", dns.DefaultCacheNames, "how many names --cache may hold; each KiB of data counts as one more")
 	// --upstream lets the gateway be a machine's only name server, with no resolver in front. It is off because the upstream is the user's
@@ -78,17 +78,17 @@ With --upstream and --clients it needs none: make it the machine's only name ser
 	// queries a second upstream, and followed a delegation 7,756 times a second (journal/dns.md).
 	flags.StringSliceVar(&f.Upstream, "upstream", nil, "also follow delegations and CNAMEs, and pass other names to this `resolver`: an IP address, or the path of a resolv.conf")
 	// --clients frees networks from the limit on replies, which is 5,000 a second for a /24 that has shown its address
-	// (journal/bugs/dns-unlimited.md), and lets them use --upstream. It is off because an open resolver with no limit serves floods. List
-	// your own resolvers and machines. No gain was measured.
+	// (journal/bugs/dns-unlimited.md), and lets them use --upstream. It is empty by default because an open resolver
+	// with no limit can be used for floods. List your own resolvers and machines.
 	flags.StringSliceVar(&f.clients, "clients", nil, "`networks` that may use --upstream, and have no rate limit")
-	// --proxied keeps a proxy on this machine from freeing its callers of the limit on replies. It is off because the gateway cannot
-	// tell a proxy of UDP or TCP from the machine's own resolver, which a listener on loopback is for. Give it behind dnsdist, HAProxy or
-	// the like. No gain was measured; see journal/bugs/local-proxy.md.
+	// --proxied keeps a proxy on this machine from freeing its callers of the limit on replies. The gateway cannot tell
+	// a proxy of UDP or TCP from the machine's own resolver, which is what a listener on loopback is usually for. Give
+	// it behind dnsdist, HAProxy or the like. See journal/bugs/local-proxy.md.
 	flags.BoolVar(&f.Proxied, "proxied", false, "a proxy on this machine passes on strangers' queries, so limit loopback too")
 	flags.IntVar(&f.RateLimit, "rate-limit", dns.DefaultRateLimit, "replies a second over UDP to any other /24 or /56, without a cookie")
-	// --dot and --doh hide queries, and keep answers from being altered, on the way to a client that does not validate. They are off
-	// because they need a certificate. Turn them on for clients across a network that you do not trust. They gain no speed: one run over
-	// loopback answered 4,032 queries a second over TLS, and there is no figure for HTTPS (journal/dns.md).
+	// --dot and --doh hide queries, and keep answers from being altered, on the way to a client that does not validate.
+	// They are off by default because they need a certificate. Turn them on for clients across a network that you do
+	// not trust.
 	flags.StringVar(&f.TLSAddr, "dot", "", "`address` for DNS over TLS, such as :853")
 	flags.StringVar(&f.HTTPSAddr, "doh", "", "`address` for DNS over HTTPS, such as :443")
 	flags.StringVar(&f.tlsCert, "tls-cert", "", "the PEM `file` of the certificate for --dot and --doh")

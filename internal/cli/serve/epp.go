@@ -115,8 +115,9 @@ Whoever has it can then take the domain.`,
 	}
 }
 
-// eppCopyDir returns where the store's copy goes. Only the registrar knows where a second disk is. A registry that is
-// all on this machine is for trials, and would not outlive the disk either.
+// eppCopyDir returns where the store's copy goes. The registrar must name it, since only the registrar knows where a
+// second disk is. The exception is a registry that runs wholly on this machine, which is for trials and would not
+// outlive the disk either.
 func eppCopyDir(given, dir string, operators []roster.Operator) (string, error) {
 	isElsewhere := func(addr string) bool {
 		literal, err := netip.ParseAddrPort(addr)
@@ -188,7 +189,7 @@ func (a *App) epp(ctx context.Context, f eppFlags) error {
 }
 
 // certificateKeeper returns a function that stores a write's certificate in the home, from where a rescue can get it.
-// It first tries the home out, since every write would stay pending if that could not be written.
+// It first checks that the home can be written to, since every write would otherwise stay pending.
 func (a *App) certificateKeeper(v *cert.Verifier) (func(*cert.Certified) error, error) {
 	if unlock, err := a.Files(v).TryLock(record.RosterName); err != nil {
 		return nil, exit.Errorf(exit.Usage, "the gateway keeps its writes' certificates in --home, which it cannot write: %w", err)

@@ -75,7 +75,7 @@ It replaces no configuration, key or unit, so it can be run again: after an inte
 	return shell.Required(cmd, "key")
 }
 
-// A placed is a file that an installation has. Its path is that on a machine whose root is /.
+// A placed is one file of an installation. Its path is the one that it has without --root.
 type placed struct {
 	path    string
 	content []byte
@@ -135,7 +135,8 @@ func (a *App) planInstallation(f installFlags) (in *installation, err error) {
 	return in, in.planRelays(f.relays)
 }
 
-// anyArk lets systemd look for the program, which a package puts in /usr/bin and an administrator in /usr/local/bin.
+// anyArk takes the directory out of the program's path in a unit, so that systemd searches for it. A package puts it in
+// /usr/bin, and an administrator in /usr/local/bin.
 func anyArk(unit string) string { return strings.Replace(unit, "=/usr/local/bin/ark ", "=ark ", 1) }
 
 func (in *installation) planRegistry(given string) (err error) {
@@ -273,7 +274,8 @@ func (a *App) install(ctx context.Context, f installFlags) error {
 	return nil
 }
 
-// place writes the files that are missing, and returns their paths. An administrator may have edited any of the others.
+// place writes the files that are missing, and returns their paths. It leaves the others, which an administrator may
+// have edited.
 func (a *App) place(in *installation) (written []string, _ error) {
 	written = []string{}
 	for _, file := range in.files {

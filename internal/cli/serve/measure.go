@@ -71,8 +71,8 @@ func (a *App) measure(ctx context.Context, v *cert.Verifier, setups []*OperatorS
 	return m, ctx.Err()
 }
 
-// stored returns the size of the shard's ledger, and has v follow the rosters that describeData has read. Whatever is missing or damaged
-// counts as empty: describeData has told of it.
+// stored returns the size of the shard's ledger, and has v follow the rosters that describeData has read. Whatever is
+// missing or damaged counts as empty, since describeData has reported it.
 func (s *OperatorSetup) stored(v *cert.Verifier) (size fitness.Ledger) {
 	data := disk.ReadOnly(s.Data)
 	_ = v.Follow(s.rosters.Changes(0)...)

@@ -45,16 +45,15 @@ With a key and a warrant from "ark operator certify", it also takes writes for t
 	flags.StringVar(&f.listen, "listen", "127.0.0.1:7300", "`address` for clients")
 	flags.StringVar(&f.http, "http", "127.0.0.1:8300", "`address` for the web page, HTTP API and RDAP; empty for none")
 	flags.StringVar(&f.limits, "limits", "", "a TOML `file` with a [limits] table, as in an operator's configuration")
-	// --shard spares the mirror the disk, memory and traffic of the other shards. It is off because the mirror then cannot answer for every
-	// name. Give it when all shards are too much for one machine. The gain was not measured; journal/separate-machines.md only foresees the
-	// need.
+	// --shard spares the mirror the disk, memory and traffic of the other shards. The mirror then cannot answer for
+	// every name. Give it when all shards are too much for one machine.
 	flags.IntSliceVar(&f.shards, "shard", nil, "serve only these shards")
 	// --upstream names the server to fetch the ledger from. It is off because a mirror finds a nearby one among those of the genesis file
 	// and the roster. Give it at a site whose mirrors are in neither: each then spares the operators a copy (journal/one-feed-for-a-city.md).
 	flags.StringSliceVar(&f.upstreams, "upstream", nil, "`address` of a nearby mirror to fetch new records from (default: one that it finds)")
-	// --key and --warrant make this a certified mirror, which takes writes for a seat, from browsers too (journal/mirrors-for-crowds.md).
-	// They are off because only an operator can give a warrant. Give them to an operator's own mirrors. The gain was measured only for
-	// those that the roster lists as relays: see roster.Operator.
+	// --key and --warrant make this mirror a relay, which takes writes for a seat, from browsers too
+	// (journal/mirrors-for-crowds.md). Only an operator can give a warrant, so they are for an operator's own mirrors.
+	// See roster.Operator.Relays for how clients find them.
 	flags.StringVar(&f.key, "key", "", "the key `file` of a certified mirror")
 	flags.StringVar(&f.warrant, "warrant", "", "its warrant `file`")
 	// --tls-cert and --tls-key keep the web page from being altered on its way to a browser. They are off because they need a certificate.

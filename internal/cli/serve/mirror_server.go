@@ -47,8 +47,8 @@ func (a *App) runMirror(ctx context.Context, v *cert.Verifier, m *mirrorServer) 
 	if m.http != "" {
 		m.Limits = m.Limits.Among(2)
 	}
-	// The HTTP API is a client like any other, of this mirror first, and asks for all of its users from one address.
-	// Callers of the API from that address are not trusted: they may be a proxy, with the whole Internet behind it.
+	// The HTTP API is an ordinary client of this mirror, and asks for all of its users from one local address. The API
+	// itself does not trust callers from that address, since they may be a proxy with the whole Internet behind it.
 	self, callers := ownAddr(m.Listener), m.Limits
 	a.Mirrors = append([]string{self.String()}, a.Mirrors...)
 	m.Limits.Trusted = append(m.Limits.Trusted, netip.PrefixFrom(self.Addr(), self.Addr().BitLen()))

@@ -184,7 +184,8 @@ func (a *App) initOperator(s *OperatorSetup, imported string) error {
 			return err
 		}
 	}
-	// The log comes last, so that a directory which has one is whole. An attempt that was interrupted may have begun it.
+	// Create the log last, so that a directory which has one is complete. ErrUsed means that an interrupted attempt has
+	// created it.
 	if err := operator.Init(data); err != nil && !errors.Is(err, signer.ErrUsed) {
 		return err
 	}
@@ -322,7 +323,8 @@ func (a *App) runOperator(ctx context.Context, setup *OperatorSetup) error {
 		} else if err != nil {
 			return err
 		}
-		// These come after the operator has accepted the ledger, so that a mistaken start leaves no false label or stamp.
+		// Write these only after the operator has accepted the ledger, so that a mistaken start leaves no false label
+		// or stamp.
 		if err := errors.Join(setup.writeLabel(data), data.Begin(), data.NoteRun(setup.rosters.Roster().Version())); err != nil {
 			return setup.ExplainCustody(err)
 		}

@@ -79,8 +79,8 @@ func (a *App) makeKits(in *installation) (kits []string, _ error) {
 	return kits, nil
 }
 
-// kit returns an archive of all that a relay needs, and its warrant's file. The archive lists no directory, since unpacking one would
-// change the mode of the machine's own.
+// kit returns an archive of all that a relay needs, and its warrant's file. The archive has no entries for directories,
+// since unpacking one would change the mode of a directory that the machine has already.
 func (in *installation) kit(relay certifyFlags) (archive, warrant []byte, _ error) {
 	key, keyText, err := keyfile.New()
 	if err != nil {

@@ -105,8 +105,8 @@ func (s *service) serveHTTP(what, addr string, handler http.Handler, limits admi
 }
 
 func registerAdmin(cmd *cobra.Command, addr *string) {
-	// --admin lets a monitor or a load balancer see how the server is doing. It is off because that port asks for no credentials. Give a
-	// private address to any server that others rely on, as the units in deploy do. No gain was measured; journal/bugs/blind-mirror.md
-	// discusses a mirror's probes.
+	// --admin lets a monitor or a load balancer see how the server is doing. It is off by default because that port
+	// asks for no credentials. Give a private address to any server that others rely on, as the units in deploy do.
+	// journal/bugs/blind-mirror.md discusses a mirror's probes.
 	cmd.Flags().StringVar(addr, "admin", "", "`address` for /metrics, /healthz and /readyz")
 }

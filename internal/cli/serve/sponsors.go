@@ -160,7 +160,8 @@ type statementView struct {
 }
 
 func (a *App) readStatement(s *OperatorSetup, q sponsors.Query) (view statementView, _ error) {
-	// The list only adds names, so a mistake in it keeps no bill back. But a key that is mistyped reads as the public's.
+	// The list only supplies the sponsors' names, so an error in it need not hold up the bill. But a key that is
+	// mistyped there is shown as the public's.
 	if list, err := s.readSponsors(); err == nil {
 		q.Listed = list
 	}

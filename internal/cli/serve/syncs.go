@@ -9,8 +9,8 @@ import (
 	"github.com/ark-registry/ark/internal/store/wal"
 )
 
-// timeSyncs has a data directory and its rollback guard report how long each fsync takes. Every vote waits for one of the write-ahead log,
-// and one of the rollback guard's note of it, so both count as the log's.
+// timeSyncs has a data directory and its rollback guard report how long each fsync takes. Every vote waits for two: the
+// write-ahead log's, and that of the rollback guard's note of it. So both are counted as the log's.
 func timeSyncs(data *custody.Dir, metrics prometheus.Registerer) error {
 	syncs := prometheus.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "ark_operator_fsync_seconds", Help: "How long an fsync took, of the write-ahead log or of another file.",

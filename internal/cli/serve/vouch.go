@@ -74,11 +74,12 @@ func hasForgotten(data string) bool {
 	return errors.Is(err, wal.ErrCorrupt)
 }
 
-// mayVoteFromDisk reports whether something speaks for an operator's log, given the checkpoint that its ledger has reached.
+// mayVoteFromDisk reports whether there is any reason to believe that an operator's log holds all that it has signed. k
+// is the checkpoint that its ledger has reached.
 //
-// Whoever runs "init", or applies a rescue, declares that the key has signed nothing that the new log lacks. That is false if the
-// command is repeated after a disk has been lost with its rollback guard. So the declaration only lets the key's first epoch begin, and lapses
-// once a checkpoint shows that the peers have begun it.
+// Whoever runs "init", or applies a rescue, declares that the key has signed nothing that the new log lacks. That is
+// false if the command is repeated after a disk has been lost with its rollback guard. So the declaration only lets the
+// key's first epoch begin, and lapses once a checkpoint shows that the peers have begun it.
 func mayVoteFromDisk(trust custody.Trust, v *cert.Verifier, key record.PublicKey, k *cert.CertifiedCheckpoint) bool {
 	if trust != custody.Declared || k == nil || k.Certificate == nil || k.Number <= v.LastRestart(k.Shard) {
 		return trust != custody.Doubted
@@ -91,7 +92,8 @@ func mayVoteFromDisk(trust custody.Trust, v *cert.Verifier, key record.PublicKey
 	return !seated
 }
 
-// noteProven returns an operator's Config.Proven. A note that cannot be changed would speak for too much, so that stops the operator.
+// noteProven returns an operator's Config.Proven, which notes on disk whether it is proven. If that note cannot be
+// written, the operator stops, since the old note could claim more than is true.
 func noteProven(s *service, data *custody.Dir) func(*node.Grant) {
 	return func(grant *node.Grant) {
 		if err := data.NoteProven((*custody.Grant)(grant)); err != nil {
@@ -100,11 +102,12 @@ func noteProven(s *service, data *custody.Dir) func(*node.Grant) {
 	}
 }
 
-// A readiness says why the next operator must not be stopped yet, which is what ordinary tools take /readyz to mean.
+// A readiness answers /readyz for an operator. Tools for rolling restarts take that to mean that the next operator may
+// be stopped, so it is false until this one fully counts again.
 type readiness struct{ size roster.Size }
 
-// check refuses an operator that votes but is unproven, since that still counts among the four faults. So does one that does not hear
-// from a quorum, whether it has just been restarted or has been cut off.
+// check returns an error for an operator that votes but is unproven, since that still counts among the four faults. It
+// does the same for one that does not hear from a quorum, whether it has just been restarted or has been cut off.
 func (r readiness) check(status wire.Status) error {
 	switch {
 	case status.Awaits != wire.Nothing:

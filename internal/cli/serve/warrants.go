@@ -23,8 +23,9 @@ import (
 // An operator renews the warrants whose files are in this directory, beside its configuration.
 const renewedDir, warrantSuffix = "relays", ".warrant"
 
-// A renewer signs those warrants anew. Like the configuration, the files count because of where they are. So one that has expired is
-// renewed too, and so is one that the seat's last key has signed.
+// A renewer signs anew the warrants in renewedDir. A file there is trusted because the administrator has put it there,
+// as the configuration is. So even an expired warrant is renewed, and so is one that the seat's previous key has
+// signed.
 type renewer struct {
 	setup *OperatorSetup
 	log   *slog.Logger

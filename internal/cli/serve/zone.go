@@ -158,7 +158,7 @@ func (a *App) serveZone(ctx context.Context, f zoneServeFlags) (err error) {
 }
 
 func (a *App) zoneFile(ctx context.Context, path string, top zone.Top) error {
-	// Part of a zone would load, and deny the rest of the names, so the file gets its name only when it is whole.
+	// Give the file its name only when it is complete. A part of a zone would load, and deny the rest of the names.
 	if err := files.CreateFrom(path, func(to io.Writer) error { return a.exportZone(ctx, to, top) }, 0o644); err != nil {
 		return shell.ExplainExists(err)
 	}

@@ -13,7 +13,8 @@ type DrawView struct {
 	Lot        string        `json:"lot"`
 	WinnerRank record.Digest `json:"winner_rank"`
 	LoserRank  record.Digest `json:"loser_rank"`
-	// Outranked is false if the loser would have won that draw, and so was not in it.
+	// Outranked is true if the winner has the better rank. If it is false, the losing claim would have won that draw,
+	// so it cannot have been in it: it came later, or was kept out.
 	Outranked bool   `json:"outranked"`
 	File      string `json:"file,omitempty"` // that has the losing claim
 }

@@ -30,7 +30,7 @@ func ParseMoment(text string, start time.Time) (time.Time, error) {
 		if err != nil && parts[2] != "0" {
 			return time.Time{}, errMoment
 		}
-		return start.Add(time.Duration(days) * 24 * time.Hour).Add(rest).Round(0), nil // Rounding has it compared by the wall clock, as any other time is.
+		return start.Add(time.Duration(days) * 24 * time.Hour).Add(rest).Round(0), nil // Round(0) drops the monotonic reading, so that the time is compared by the wall clock, as any other is.
 	}
 	parts := dateAndTime.FindStringSubmatch(text)
 	if parts == nil {
@@ -64,7 +64,8 @@ func lessOffset(onTheClock, in time.Time) time.Time {
 	return onTheClock.Add(-time.Duration(offset) * time.Second)
 }
 
-// momentIn returns when a place's clocks show a time, unless a change of the clocks has them show it twice, or never.
+// momentIn returns the moment at which a place's clocks show a time. It fails if a change of the clocks makes them show
+// it twice, or never.
 func momentIn(onTheClock time.Time, place *time.Location) (time.Time, error) {
 	moments := map[int64]bool{}
 	var found time.Time

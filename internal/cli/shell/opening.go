@@ -42,8 +42,9 @@ func (f *OpeningFlags) Given() bool {
 	return slices.ContainsFunc([]string{"opens-at", "draw-until", "draw-checkpoints", "claims-per-day", "claims-burst"}, f.flags.Changed)
 }
 
-// Apply returns the rules with the changes that were asked for. If several parties must get the same rules from the same flags, now is
-// zero, and no time may then be counted from it. New draws and allowances follow revision 2 at least.
+// Apply returns the rules with the changes that were asked for. now is the time from which spans such as +90s count.
+// Pass zero if several parties must get the same rules from the same flags, and spans are then refused. New draws and
+// allowances follow revision 2 at least.
 func (f *OpeningFlags) Apply(rules roster.Rules, now time.Time) (_ roster.Rules, err error) {
 	o, before := &rules.Opening, rules.Opening
 	if err := f.setMoment("opens-at", f.opensAt, &o.OpensAt, now); err != nil {
@@ -96,11 +97,12 @@ func (f *OpeningFlags) setMoment(flag, text string, rule *int64, start time.Time
 	return nil
 }
 
-// setAllowance lets a burst of a day's claims follow the rate. Otherwise a lower rate would leave the old burst to be spent at once.
+// setAllowance sets the claims for each day. A burst that was one day's claims changes with the rate, or a lower rate
+// would leave the old burst to be spent at once.
 func (f *OpeningFlags) setAllowance(o *roster.Opening) error {
 	if f.flags.Changed("claims-per-day") {
 		perDay, err := strconv.Atoi(f.perDay)
-		if f.perDay != none && (err != nil || perDay < 1) { // To some, 0 would mean no claims, and to others no limit.
+		if f.perDay != none && (err != nil || perDay < 1) { // 0 is refused, since to some it would mean no claims, and to others no limit.
 			return exit.Errorf(exit.Usage, "--claims-per-day %s: give a number above 0, in digits alone, or none for no limit", f.perDay)
 		}
 		if o.ClaimsBurst == o.ClaimsPerDay || perDay == 0 {
@@ -114,7 +116,7 @@ func (f *OpeningFlags) setAllowance(o *roster.Opening) error {
 	return nil
 }
 
-// OpeningWarnings points out the times that have been newly set to what has passed, as by a slip in the year.
+// OpeningWarnings warns of any time that has been newly set to the past, as by a mistyped year.
 func OpeningWarnings(before, after roster.Opening, now time.Time) (warnings []string) {
 	if after.OpensAt != before.OpensAt && after.OpensAt != 0 && after.OpensAt < now.Unix() {
 		warnings = append(warnings, "the time of --opens-at has passed, so the registry will take claims at once.")

@@ -83,8 +83,8 @@ func (sh *Shell) PrintRosterChange(before, after *roster.Roster) {
 	}
 }
 
-// CheckKnown refuses to put a version of Unicode or a revision in the roster unless this release has it. If no release had it, every
-// operator would refuse claims, and a revision cannot be put back.
+// CheckKnown refuses to put a version of Unicode or a revision in the roster unless this release has it. If no release
+// had it, every operator would refuse claims, and a revision cannot be lowered again.
 func CheckKnown(before, after roster.Rules) error {
 	if after.Revision != before.Revision && (after.Revision < roster.Revision1 || after.Revision > roster.NewestRevision) {
 		return exit.Errorf(exit.Usage, "this release knows revisions 1 to %d of the rules, and not %d.", roster.NewestRevision, after.Revision)

@@ -22,10 +22,11 @@ func MarkServer(cmd *cobra.Command) {
 	cmd.Annotations[serverNote] = "true"
 }
 
-// becomeServer must come before the command's first line of output, which could otherwise wait for ever on a full pipe.
+// becomeServer keeps a long-running command from being blocked or ended by its output or its terminal. It must come
+// before the command's first line of output, which could otherwise wait for ever on a full pipe.
 func (sh *Shell) becomeServer() {
-	// Go would end the process at a hangup, or at the first line that nobody reads. systemd takes either for a clean exit, and would not
-	// start the server again.
+	// Ignore SIGHUP and SIGPIPE. Go would end the process at a hangup, or at the first line that nobody reads. systemd
+	// takes either for a clean exit, and would not start the server again.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP, syscall.SIGPIPE)
 	stdout, stderr := spool.New(sh.Stdout), spool.New(sh.Stderr)
 	sh.Stdout, sh.Stderr, sh.spools = stdout, stderr, []*spool.Writer{stdout, stderr}

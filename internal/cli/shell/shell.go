@@ -58,8 +58,8 @@ func (sh *Shell) Run(root *cobra.Command, args []string) exit.Code {
 	return code
 }
 
-// MarkBeginnings lets Run tell cobra's complaints about the command line from a command's own errors. It also makes a command
-// fail whose result could not be printed.
+// MarkBeginnings wraps each command so that Run can tell cobra's complaints about the command line from the command's
+// own errors. The wrapper also makes a command fail if its result could not be printed.
 func (sh *Shell) MarkBeginnings(cmd *cobra.Command) {
 	if run := cmd.RunE; run != nil {
 		cmd.RunE = func(cmd *cobra.Command, args []string) error {

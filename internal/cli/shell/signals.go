@@ -7,11 +7,11 @@ import (
 	"syscall"
 )
 
-// watchSignals returns a context that ends at the first SIGINT or SIGTERM, so that the command can stop in order. A second signal ends
-// the process at once, with the code by which a shell would report that signal.
+// watchSignals returns a context that ends at the first SIGINT or SIGTERM, so that the command can stop in order. A
+// second signal ends the process at once, with the code by which a shell would report that signal.
 //
-// To merely stop catching signals after the first would not do. A shell starts a background job with SIGINT ignored, and it would be
-// ignored again.
+// It would not do merely to stop catching signals after the first. A shell starts a background job with SIGINT ignored,
+// so the second would be ignored.
 func watchSignals() (_ context.Context, stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	signals := make(chan os.Signal, 2)

@@ -57,9 +57,8 @@ func (sh *Shell) await(read func() (string, error)) (string, error) {
 	}
 }
 
-// PassphraseFile is the variable that names a file with the passphrase, for scripts.
-// It lets them use an encrypted key with no terminal. It is unset by default, since a passphrase in a file protects the key no better than
-// that file is protected. No gain was measured, and no journal entry discusses it.
+// PassphraseFile is the variable that names a file with the passphrase. It lets scripts use an encrypted key with no
+// terminal. The key is then protected no better than that file is.
 const PassphraseFile = "ARK_PASSPHRASE_FILE"
 
 // AskPassphrase is a keyfile.Prompt for a key that exists.
@@ -80,7 +79,8 @@ func ReadPassphrase(file string) (string, error) {
 	return strings.TrimRight(string(text), "\r\n"), err
 }
 
-// ChoosePassphrase is a keyfile.Prompt for a new passphrase. That is typed twice, since a slip would lock the key for ever.
+// ChoosePassphrase is a keyfile.Prompt for a new passphrase. That is typed twice, since a typing mistake would lock the
+// key for ever.
 func (sh *Shell) ChoosePassphrase(path string) (passphrase string, err error) {
 	if os.Getenv(PassphraseFile) != "" {
 		passphrase, err = sh.AskPassphrase(path)

@@ -18,8 +18,8 @@ func Token(r *record.Record) string {
 	return fmt.Sprintf("%d-%x", r.Version, digest[:owner.DigestCompared])
 }
 
-// ParseToken reads a Token, of whose digest the rest is zero, or a bare version. It refuses 0, which a script may give
-// for a version that it has failed to read, and which would switch the check off.
+// ParseToken reads a Token or a bare version. The digest has only the token's bytes, and zeros after them. It refuses
+// version 0, which a script may give when it has failed to read the version, and which would switch the check off.
 func ParseToken(text string) (version uint64, digest record.Digest, _ error) {
 	number, hash, hasHash := strings.Cut(text, "-")
 	version, err := strconv.ParseUint(number, 10, 64)

@@ -187,7 +187,7 @@ func OperatorNames(r *roster.Roster, seats roster.Set) []string {
 	return names
 }
 
-// Printable disarms text that a stranger wrote, so that it cannot drive the terminal.
+// Printable replaces the control characters in text that a stranger wrote, so that it cannot drive the terminal.
 func Printable(text string) string {
 	return strings.Map(func(r rune) rune {
 		if r == '\n' || r == '\t' || unicode.IsGraphic(r) {
