@@ -85,7 +85,7 @@ func TestUninstallingRestoresWhatWasThere(t *testing.T) {
 		}
 	}
 	expectFiles(t, before)
-	if left := must(Uninstall()); len(left) > 0 || exists("new/user.js") {
+	if left := must(Uninstall()); len(left) > 0 || exists("new/user.js") || exists("new/prefs.js") {
 		t.Errorf("something is left: %v", left)
 	}
 }
@@ -107,7 +107,7 @@ func TestAProxyThatIsSetInFirefoxAfterwardsStays(t *testing.T) {
 }
 
 func TestASettingInFirefoxsUserFileDoesNotOverruleTheInstall(t *testing.T) {
-	before := map[string]string{userFile: "user_pref( \"network.proxy.type\", 0);\n", prefsFile: ""}
+	before := map[string]string{userFile: "user_pref( \"network.proxy.type\", 0);\n", prefsFile: "// Mozilla User Preferences\n"}
 	must(Install("127.0.0.1:1", newHome(t, before)))
 	if text := string(must(os.ReadFile(userFile))); !strings.Contains(text, `"network.proxy.type", 2`) {
 		t.Errorf("Firefox would go direct:\n%s", text)

@@ -163,16 +163,20 @@ func (f firefox) restore(dir string) error {
 				savedLines = append(savedLines, strings.TrimSuffix(strings.TrimSpace(earlier), mark)+"\n")
 			}
 		}
-		if err := rewrite(filepath.Join(dir, saved), []byte(strings.Join(savedLines, ""))); err != nil {
+		if err := leaveOnly(filepath.Join(dir, saved), savedLines); err != nil {
 			return err
 		}
 	}
 	if !slices.ContainsFunc(fixedLines, isAdded) {
 		return nil
 	}
-	path, rest := filepath.Join(dir, fixed), strings.Join(slices.DeleteFunc(fixedLines, isAdded), "")
-	if _, notLink := os.Readlink(path); rest == "" && notLink != nil {
+	return leaveOnly(filepath.Join(dir, fixed), slices.DeleteFunc(fixedLines, isAdded))
+}
+
+// leaveOnly rewrites a file with some lines. With none it removes the file, which set has made, unless that is a link.
+func leaveOnly(path string, lines []string) error {
+	if _, notLink := os.Readlink(path); len(lines) == 0 && notLink != nil {
 		return files.Remove(path)
 	}
-	return rewrite(path, []byte(rest))
+	return rewrite(path, []byte(strings.Join(lines, "")))
 }
