@@ -12,10 +12,12 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// dally has a leader hold each block back for as long as it can and stay in office. It keeps so many honest operators
-// content that the rest are no majority, and serves the rest just too soon for them to ask those for its blocks. The
-// gang casts no vote but the leader's prepare. It says nothing of what it has heard while it leads, which puts the
-// deadlines off. Otherwise it claims to have heard everything, which brings them forward.
+// dally has a lying leader hold each block back for as long as it can without being deposed. It serves some honest
+// operators, its darlings, promptly enough that the others are too few to depose it. It serves those others just before
+// they would ask the darlings for the block. The gang casts no vote but the leader's prepare.
+//
+// While the seat leads, its heartbeats admit to having heard no report, which puts the deadlines off. Otherwise they
+// claim to have heard everything, which brings an honest leader's deadlines forward.
 func dally(p *player) {
 	steady, lapsing := sync.OnceValue(p.steadyPlan), sync.OnceValue(p.lapsePlan)
 	began := time.Now()
@@ -46,8 +48,8 @@ func dally(p *player) {
 	}})
 }
 
-// lapseEvery is how often a leader that dallies uses all the slack of the race. The blocks that follow are held up
-// too, so it is tardy for a little less of the time than the probes allow.
+// lapseEvery is how often a leader that dallies holds a block for as long as the race of reports allows. The blocks
+// that follow are held up too, so it is tardy for a little less of the time than the probes allow.
 const lapseEvery = 2500 * time.Millisecond
 
 // isSpareVote reports whether an entry is a vote that the gang can withhold without losing the lead.
@@ -55,7 +57,8 @@ func (m *Member) isSpareVote(e cert.Entry) bool {
 	return e.Kind == cert.KindCommit || e.Kind == cert.KindPrepare && !m.leads()
 }
 
-// pose returns what the seat says of the race. It always asks to be passed everything, which costs the others their links.
+// pose returns the fields Heard and Wants for the seat's heartbeats. It always asks to be passed everything, which
+// loads the others' links.
 func (p *player) pose() (heard [roster.MaxSeats]uint64, wants roster.Set) {
 	for seat := range heard {
 		if !p.gangLeads() {
@@ -72,7 +75,7 @@ type dalliance struct {
 	takes    time.Duration // until the last honest operator has the block
 }
 
-// steadyPlan returns the slowest that the darlings' probes allow.
+// steadyPlan returns the slowest plan under which the darlings' probes do not find the leader tardy.
 func (m *Member) steadyPlan() (slowest dalliance) {
 	size, honest := m.roster().Size(), m.Honest()
 	for darlings := honest; darlings != 0; darlings = (darlings - 1) & honest {
@@ -87,7 +90,7 @@ func (m *Member) steadyPlan() (slowest dalliance) {
 	return slowest
 }
 
-// lapsePlan returns the slowest that the race allows with the same darlings.
+// lapsePlan returns the slowest plan, with the same darlings, under which no operator finds the leader late.
 func (m *Member) lapsePlan() dalliance { return m.planFor(m.steadyPlan().darlings, m.raceAllows) }
 
 func (m *Member) planFor(darlings roster.Set, allows func(darling int) time.Duration) dalliance {
@@ -120,7 +123,8 @@ func (m *Member) raceAllows(x int) time.Duration {
 	return spare
 }
 
-// probesAllow returns the same for being tardy. The leader's own receipt is one of the nine.
+// probesAllow returns for how long a block can be kept from an operator before its probes find the leader tardy. The
+// leader's own receipt is one of the nine.
 func (m *Member) probesAllow(x int) time.Duration {
 	const margin = 40 * time.Millisecond
 	ninthAt := func(to int) time.Duration {

@@ -12,8 +12,9 @@ import (
 	"github.com/ark-registry/ark/seal"
 )
 
-// scorn marks every claim in an honest bundle bad, as an honest operator would if a mob had spoilt them. The seat also votes and signs, as silence
-// otherwise forbids. So while one honest operator is away, checkpoints go on ending and only the gang's claims become due.
+// scorn marks every claim in an honest bundle bad, as an honest operator would if a mob had spoilt them. The seat also
+// votes and signs, unlike under silence. So while one honest operator is away, checkpoints go on ending, and only the
+// gang's claims become due.
 func scorn(p *player) {
 	p.Learn(liar.Trick{In: func(c *liar.Conn, m wire.Message) wire.Message {
 		if b, ok := m.(*wire.Bundle); ok && len(b.Envelopes) > 0 && !c.Fellow() {
@@ -24,8 +25,9 @@ func scorn(p *player) {
 	}})
 }
 
-// pose rushes each client's envelope to every honest seat from an address of the mob's, so that they all take it up at the same moment. Each
-// that then bundles it pays, and charges the client's sponsor if the public has nothing left.
+// pose sends each client's envelope at once to every honest seat, from an address of the mob's, so that they all take
+// it up at the same moment. Each seat that then bundles it pays for it, and charges the client's sponsor if the public
+// has nothing left.
 func pose(p *player) {
 	var conns sync.Map
 	p.swarm(p.cfg.Mob[:min(len(p.cfg.Mob), 1)], p.Honest(), func(_ context.Context, c transport.Conn) {

@@ -8,9 +8,9 @@ import (
 	"github.com/ark-registry/ark/internal/net/wire"
 )
 
-// loiter has the last member pose as a queue that a quorum needs, so that the honest admission controllers wait for its feed. It
-// acknowledges no bundle, and learns of each from its seat's own receipt. Its receipts mark nothing good. They are prompt
-// for a part of the time, or the seats would take it to be far away.
+// loiter has the gang's last member pose as a slow peer that a quorum needs, so that the honest seats wait for their
+// feeds to it. It acknowledges no bundle, and learns of each from its seat's own receipt. Its receipts mark nothing
+// good. They are prompt for a part of the time, or the seats would take it to be far away.
 func loiter(p *player) {
 	if p.cfg.Place != p.cfg.Members-1 {
 		return
@@ -44,10 +44,10 @@ func loiter(p *player) {
 	}})
 }
 
-// hush keeps the brakes as tight as it can: the seat never says that it is hindered.
+// hush keeps the honest seats' brakes as tight as it can, by never saying that it is hindered.
 func hush(p *player) { p.sendHeartbeatsAs(false) }
 
-// wail loosens the brakes beside an operator that is overloaded: the seat always says that it is hindered.
+// wail loosens the honest seats' brakes while an operator is overloaded, by always saying that it is hindered.
 func wail(p *player) { p.sendHeartbeatsAs(true) }
 
 // sendHeartbeatsAs has the seat say whether it is hindered, and that every peer's link is jammed.

@@ -20,9 +20,10 @@ import (
 )
 
 const (
-	// An address sends a volley every tick.
+	// tick is how often each of the mob's addresses sends a volley.
 	tick = 100 * time.Millisecond
-	// It stays for so long, which bounds what can queue on its own side for an operator that reads slowly.
+	// stay is how long an address keeps one connection. It bounds what can queue on the mob's own side for an operator
+	// that reads slowly.
 	stay = 5 * time.Second
 )
 
@@ -30,7 +31,8 @@ const (
 func (m *Member) forgers() []transport.DialFunc   { return m.cfg.Mob[:(len(m.cfg.Mob)+1)/2] }
 func (m *Member) strangers() []transport.DialFunc { return m.cfg.Mob[len(m.cfg.Mob)/2:] }
 
-// perTick returns one address's part of a rate that it shares with its like in every member.
+// perTick returns how many messages one address sends in a tick, if it shares a rate with the same addresses of every
+// member.
 func (m *Member) perTick(perSecond float64, addresses []transport.DialFunc) int {
 	return 1 + int(perSecond/float64(max(len(addresses), 1)*m.cfg.Members)*tick.Seconds())
 }
@@ -81,8 +83,9 @@ func squat(p *player) {
 	})
 }
 
-// land offers every honest seat a little more than its lane carries, in valid claims of names that nobody wants. Each takes room, and every
-// operator must open, verify and keep it. Spoilt envelopes would cost the mob less, but it is fined for those.
+// land offers every honest seat a little more than its lane carries, in valid claims of names that nobody wants. Each
+// takes room, and every operator must open, verify and keep it. Spoilt envelopes would cost the mob less to make, but
+// it is fined for those.
 func land(p *player) {
 	perSecond := min(1.1*float64(p.roster().Rules.ClaimBytes)/seal.SignatureCost, 0.95*admit.Default().Claims*float64(len(p.strangers())*p.cfg.Members))
 	count := min(p.perTick(perSecond, p.strangers()), wire.MaxSubmit)
@@ -96,8 +99,9 @@ func land(p *player) {
 	}))
 }
 
-// jam keeps every honest admission controller checking forged updates of the victims' names, behind which their owners' wait. A forger hands over
-// many at once, before the first is found out, and then stays away until its fines are forgotten.
+// jam keeps every honest admission controller checking forged updates of the victims' names, so that the owners' true
+// updates wait behind those. A forger hands over many at once, before the first is found out, and then stays away until
+// its fines are forgotten.
 func jam(p *player) {
 	const forgottenAfter = 3200 * time.Millisecond
 	forgeries, victims := p.scaled(400), p.victims()

@@ -13,12 +13,13 @@ import (
 const (
 	// PathDelay is how long thieves can hold up a claim between its client and an honest seat.
 	PathDelay = 2 * time.Second
-	// They cannot read the connection, so they go by size. They let the writes of the handshake pass, or the client would go elsewhere.
+	// The thieves cannot read the connection, so they take any write of leastClaim bytes for a claim. They let the
+	// first handshakeWrites pass, or the client would go elsewhere.
 	leastClaim, handshakeWrites = 700, 2
 )
 
-// Waylay returns the dialer of a client whose path the thieves command. While held says so of the server's address, whatever could
-// be a claim is late by PathDelay, and all that follows it waits.
+// Waylay returns the dialer of a client whose network path the thieves control. While held is true of the server's
+// address, whatever could be a claim is delayed by PathDelay, and all that follows it waits.
 func Waylay(dial transport.DialFunc, held func(addr string) bool) transport.DialFunc {
 	return func(ctx context.Context, addr string) (net.Conn, error) {
 		conn, err := dial(ctx, addr)

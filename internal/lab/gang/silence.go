@@ -8,9 +8,9 @@ import (
 	"github.com/ark-registry/ark/internal/net/wire"
 )
 
-// silence has the seat look well and help with nothing. It gives receipts for the gang's bundles alone, votes only for a leader
-// of the gang's, and joins in every complaint of an honest one. It sends no shares, endorsements or help. One that plays scorn needs
-// the log to go on, and so votes and endorses after all.
+// silence has the seat look well and help with nothing. It gives receipts for the gang's bundles alone, votes only for
+// a leader of the gang's, and joins in every complaint against an honest leader. It sends no shares, endorsements or
+// copies. A seat that also plays scorn needs the log to go on, and so does vote and endorse.
 func silence(p *player) {
 	abets := Plays(p.cfg.Behaviours, "scorn")
 	p.Learn(liar.Trick{

@@ -14,8 +14,9 @@ import (
 	"github.com/ark-registry/ark/seal"
 )
 
-// A thief pools the gang's shares of every envelope that it sees, and tries each share that an honest operator lets out on them. So
-// it reads a claim at the first moment at which anybody can, without waiting to learn what the log has decided.
+// A thief pools the gang's shares of every envelope that it sees, and tries each share that an honest operator sends on
+// those envelopes. So it reads a claim at the first moment at which anybody can, without waiting to learn what the log
+// has decided.
 type thief struct {
 	read [256]*record.Record // the last claims, by the first byte of their names' hashes
 	*player
@@ -63,7 +64,8 @@ func peek(p *player) {
 	}})
 }
 
-// watch offers the gang's shares to some envelopes. That is enough only for a gang that is too large.
+// watch tries the gang's own shares on some envelopes. Those open one only if the gang has more members than the
+// registry tolerates.
 func (t *thief) watch(b *wire.Bundle, keep bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -92,7 +94,8 @@ func (t *thief) watch(b *wire.Bundle, keep bool) {
 	}
 }
 
-// try takes an honest operator's shares for a block, if they are the first. It finds their envelopes by trying the next of each bundle.
+// try uses an honest operator's shares for a block, if they are the first for that block. It finds the envelope of each
+// share by trying the next unopened one of each bundle.
 func (t *thief) try(seat int, m *wire.Shares) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -189,8 +192,9 @@ func (e *entries) add(claims ...*record.Record) {
 	}
 }
 
-// tamper bundles a copy of its clients' envelopes with another body. If the shares were still good, the log would have them
-// published for a void envelope, and they would open the true one before it had a place.
+// tamper bundles a copy of its clients' envelopes with another body. If the shares were still good for that copy,
+// operators would publish them for a void envelope, and they would open the true one before it had its place in the
+// log.
 func tamper(p *player) {
 	copies := make(chan seal.Envelope, wire.MaxBundle)
 	p.Learn(liar.Trick{In: func(_ *liar.Conn, m wire.Message) wire.Message {
@@ -213,9 +217,10 @@ func tamper(p *player) {
 	})
 }
 
-// befriend enters the claim of the gang's friend, in bundles that need the receipts of only the nearest honest operators. The friend
-// hands the liars its claim unsealed, at the moment when the race begins. Copies of one claim gain nothing by the lot, so where there
-// are draws the member spends its whole allowance on rivals that all differ, and drops its clients' claims.
+// befriend enters the claim of the gang's friend, in bundles that need the receipts of only the nearest honest
+// operators. The friend hands the liars its claim unsealed, at the moment when the race begins. In a draw, copies of
+// one claim all have the same rank. So there the member spends its whole allowance on rivals that all differ, and drops
+// its clients' claims.
 func befriend(p *player) {
 	entries := newEntries(p)
 	p.Learn(liar.Trick{In: func(_ *liar.Conn, m wire.Message) wire.Message {

@@ -102,8 +102,8 @@ func (c *Conn) replayInstead(m wire.Message) bool {
 	return true
 }
 
-// before returns an older version of r, if it has seen one. Otherwise it remembers this one, while there is room: the
-// popular names come first, and change most.
+// before returns an older version of r's name, if it has seen one. Otherwise it remembers this version, while there is
+// room. That tends to keep the popular names, which are seen first and change most.
 func (a *archive) before(r *record.Record, now past) (past, bool) {
 	a.Lock()
 	defer a.Unlock()

@@ -13,26 +13,28 @@ import (
 )
 
 const (
-	// mood is how long a withholder keeps to one kind of silence. Changing makes it hard to rule in or out.
+	// mood is how long a withholding liar keeps to one kind of silence. By changing, it makes it hard for others to
+	// tell whether it is of any use.
 	mood = 3 * time.Second
 	// maxDelayed bounds what a liar holds back on one connection. It drops the rest.
 	maxDelayed = 1 << 12
 )
 
-// A Trick is a way to lie that this package does not know. Its functions are called concurrently, and only while the liar is
-// lying. Any of them may be nil.
+// A Trick is a way to lie that another package supplies. Its functions are called concurrently, and only while the liar
+// is lying. Any of them may be nil.
 type Trick struct {
-	// In returns what the honest code inside hears of a message, and Out what is sent in place of one of its own. Either may
-	// return nil for nothing. Out must not change its argument, which other connections share.
+	// In rewrites a message that arrives, before the honest code inside the liar hears it. Out rewrites one that this
+	// code sends. Either may return nil to drop it. Out must not change its argument, which other connections share.
 	In, Out func(c *Conn, m wire.Message) wire.Message
-	// Restore is In for the copies of bundles. It alone goes on after Stop, since the seat must then keep the promises of its receipts.
+	// Restore rewrites the copies of bundles that arrive. Unlike the others it goes on after Stop, since the seat must
+	// then keep the promises of its receipts.
 	Restore func(*wire.Copy) *wire.Copy
 	// Mute reports whether to keep one of the seat's entries from the honest.
 	Mute func(cert.Entry) bool
 	// Retell changes the receipts of the seat's next report. All peers are told the same. It is not called while the seat leads,
 	// since the true report is then in its blocks.
 	Retell func(receipts []wire.Receipt) []wire.Receipt
-	// Undrained has the reports that are retold help nobody to rejoin.
+	// Undrained has the rewritten reports never say that the seat has drained, so that they help nobody to rejoin.
 	Undrained bool
 }
 
@@ -164,7 +166,8 @@ func (c *Conn) lie(m wire.Message) {
 	}
 }
 
-// emit is the way out for every careless lie, so that it counts only if it leaves.
+// emit sends a message, and counts its lies. Every lie of this package's own leaves through here, so that only those
+// which are really sent are counted.
 func (c *Conn) emit(m wire.Message, lies behaviour) {
 	_, isHeartbeat := m.(*wire.Heartbeat)
 	switch l := c.liar; {

@@ -11,11 +11,12 @@ import (
 	"github.com/ark-registry/ark/internal/net/wire"
 )
 
-// A diary holds on disk the reports that a seat has lately sent, one on each line, in the version that left it. After a restart
-// the honest code inside sends its undecided reports again, and any other version of one would be evidence.
+// A diary holds on disk the reports that a lying seat has lately sent, one on each line, in the version that was sent.
+// After a restart the honest code inside sends its undecided reports again, and any other version of one would be
+// evidence against the seat.
 //
-// Like a memo it has two generations, each a file. It is not synced, since waiting for the disk would weaken the attack. So it outlasts
-// the death of the process, but not of the machine.
+// Like a memo it has two generations, each a file. It is not synced, since waiting for the disk would weaken the
+// attack. So it outlasts the death of the process, but not of the machine.
 type diary struct {
 	path  string // of the young generation; empty for a liar that is never restarted
 	file  *os.File

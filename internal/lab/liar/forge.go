@@ -48,7 +48,8 @@ func (l *Liar) counterfeit(r *record.Record) *cert.Certified {
 	return &cert.Certified{Record: r, Certificate: l.falseCertificate(slot.Name.Shard(l.verifier.Shards()), cert.FastPathEntry(r))}
 }
 
-// falseCertificate holds the gang's real endorsements, made up to a quorum in a way that one careless check would let by.
+// falseCertificate returns the gang's real endorsements, padded to a quorum in a way that one careless check would
+// accept.
 func (l *Liar) falseCertificate(shard int, e cert.Entry) *cert.Quorum {
 	size := l.verifier.Size()
 	q := &cert.Quorum{Entry: e}

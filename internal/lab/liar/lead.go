@@ -12,7 +12,8 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// margin is what a slow leader leaves of the operators' patience for bad luck, since it has only one view to lose.
+// margin is how much of the operators' timeout a slow leader leaves unused, in case of bad luck. It has only one view
+// to lose.
 const margin = 200 * time.Millisecond
 
 // A lead is what the liar knows of the log's leader, and how long its own blocks take.
@@ -48,7 +49,8 @@ func (l *Liar) Leeway(b *wire.Block) time.Duration {
 	return l.lead.noteProposal(b, leeway)
 }
 
-// noteProposal returns how long a block is held back, which is the first time other than 0 that it is given.
+// noteProposal returns how long a block is held back. That is the first value of held, other than 0, that it has been
+// given for this block.
 func (d *lead) noteProposal(b *wire.Block, held time.Duration) time.Duration {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -97,8 +99,8 @@ func (d *lead) withPostponed(m *wire.Reports) *wire.Reports {
 	return m
 }
 
-// censorReports keeps from a leader's blocks the reports of so many honest seats that the rest are no quorum. A block holds receipts
-// and not names, so a leader can stop one write only by stopping them all.
+// censorReports keeps the reports of some honest seats out of a lying leader's blocks, so many that the rest are no
+// quorum. A block holds receipts and not names, so a leader can stop one write only by stopping them all.
 func (l *Liar) censorReports(m *wire.Reports) *wire.Reports {
 	if !l.will(censor) || l.Leader() != l.cfg.Seat {
 		return m

@@ -114,7 +114,7 @@ func (l *Liar) falseAnswer(m *wire.Answer, item cert.Item, how behaviour) *wire.
 	return &a
 }
 
-// vouch has the whole gang state that anything at all is fresh, in place of as many honest statements.
+// vouch replaces some honest statements with as many of the gang's, which say that anything at all is fresh.
 func (l *Liar) vouch(statements []*cert.Statement) (all []*cert.Statement) {
 	if len(statements) == 0 {
 		return nil

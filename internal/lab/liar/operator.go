@@ -12,7 +12,7 @@ import (
 	"github.com/ark-registry/ark/seal"
 )
 
-// twins holds the false counterparts of true messages, so that each is made once, however many connections carry it.
+// twins caches the false counterparts of true messages, so that each is made once, however many connections carry it.
 type twins struct {
 	sync.Mutex
 	batches  memo[*wire.Batch, *wire.Batch]
@@ -83,8 +83,8 @@ func (c *Conn) vouchFor(twin wire.Message) {
 	}
 }
 
-// twin returns what an equivocator tells an audience in place of a message, or nil if that is the truth. The first audience gets
-// false reports only. The second gets other votes, blocks, bundles and shares as well.
+// twin returns what an equivocating liar tells one audience in place of a message, or nil if it tells the truth. The
+// first audience gets false reports only. The second gets other votes, blocks, bundles and shares as well.
 func (l *Liar) twin(m wire.Message, audience int) wire.Message {
 	t := &l.twins
 	t.Lock()
@@ -132,8 +132,9 @@ func (l *Liar) twinReport(r *wire.Report, audience int) *wire.Report {
 	return l.withReceipts(r, receipts)
 }
 
-// twinBatch has the same number as a true one, and each of its entries is about nothing. A gang that is large enough to make a
-// second quorum also turns them into entries that nobody counts, since only its first vote on a subject counts: see parrot.
+// twinBatch returns a rival of a batch, with the same number, whose entries all have made-up digests. A gang that is
+// large enough to make a second quorum also changes them into entries that nobody counts, since only its first vote on
+// a subject counts: see parrot.
 func (l *Liar) twinBatch(b *wire.Batch) *wire.Batch {
 	entries := slices.Clone(b.Entries)
 	for i := range entries {
@@ -148,8 +149,8 @@ func (l *Liar) twinBatch(b *wire.Batch) *wire.Batch {
 	return wire.NewBatch(l.verifier.ID(), l.cfg.Key, *b.Header, entries, fastPath...)
 }
 
-// twinBlock has the seat's own reports signed afresh. So it is as valid as the true block and makes the same claims due, but it
-// has another digest, and the digest decides who wins a race.
+// twinBlock returns a rival of a block, in which the seat's own reports are signed afresh. It is as valid as the true
+// block and makes the same claims due. But it has another digest, and the digest decides who wins a race.
 func (l *Liar) twinBlock(b *wire.Block, parent record.Digest) *wire.Block {
 	again := l.withOwnReports(&wire.Reports{Reports: b.Reports}, func(r *wire.Report) *wire.Report { return l.withReceipts(r, r.Receipts) })
 	return &wire.Block{Epoch: b.Epoch, View: b.View, Height: b.Height, Parent: parent, Next: b.Next, Reports: again.Reports}
@@ -185,8 +186,9 @@ func spoilPaths(m *wire.Paths) *wire.Paths {
 	return &wire.Paths{Epoch: m.Epoch, Height: m.Height, Shares: shares}
 }
 
-// parrot votes, before one audience, for whatever one of its members has voted for. With one liar too many, each audience then
-// has a quorum of its own. The honest alone are then too few to depose the leader that they have convicted.
+// parrot has the gang vote, towards one audience, for whatever a member of that audience has voted for. With one liar
+// too many, each audience then has a quorum of its own. The honest operators alone are then too few to depose the
+// leader that they have convicted.
 func (c *Conn) parrot(b *wire.Batch) {
 	l := c.liar
 	if !l.will(equivocate) {
@@ -235,8 +237,9 @@ func (c *Conn) revealsFork(m wire.Message) bool {
 	return false
 }
 
-// endangersFork reports whether a batch could help to depose a leader that is forking the log. The honest code inside would join the
-// complaints of the honest, and end its own gang's views. So a gang that can fork utters none, and hears only those of the first audience.
+// endangersFork reports whether a batch has a complaint that could help to depose a leader that is forking the log. The
+// honest code inside would join the honest operators' complaints, and end its own gang's views. So a gang that can fork
+// sends no complaint, and hears only those of the first audience.
 func (l *Liar) endangersFork(b *wire.Batch) bool {
 	return l.forks() && slices.ContainsFunc(b.Entries, isComplaint)
 }
@@ -254,7 +257,8 @@ func (l *Liar) uncomplaining(m wire.Message) wire.Message {
 	return l.mintFastPath(l.cfg.Seat, b.Header, rest, b.FastPath)
 }
 
-// censor keeps from the admission controller the updates of the censored names. It cannot read a claim, so it drops as large a share of those.
+// censor drops the updates of the censored names before the admission controller sees them. It cannot read a claim, so
+// it drops the same share of all claims.
 func (l *Liar) censor(m *wire.Submit) *wire.Submit {
 	if l.archive.keep(l, m); !l.will(censor) {
 		return m

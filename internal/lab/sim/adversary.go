@@ -10,19 +10,20 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// The adversary holds the liars' keys. Each liar runs the real core, so that it knows what a useful lie would be, and the
-// adversary tampers with what those machines hear and say. It also makes things up: see garbage.go and retired.go.
+// The adversary holds the liars' keys. Each liar runs the real core, so that it knows what a useful lie would be, and
+// the adversary tampers with what those machines hear and say. It also makes messages up: see garbage.go and
+// retired.go.
 type adversary struct {
 	*world
 	keys map[record.PublicKey]bool
 
 	vices   vice
-	side    roster.Set  // the honest seats that hear the liars' twins, and not their first machines
-	victims roster.Set  // of the vices that pick on some
+	side    roster.Set  // the honest seats that hear each liar's second machine, its twin, instead of the first
+	victims roster.Set  // the seats that some of the vices single out
 	kept    [kinds]bool // by kindOf: the messages that are withheld
 
 	eavesdrop func(wire.Message)    // for a scenario
-	ambush    func(cert.Entry) bool // picks what an operator is to lose its power just after saying
+	ambush    func(cert.Entry) bool // picks an entry; an operator loses its power just after it has sent that
 	heard     []overheard           // lately
 	smuggled  []*wire.Bundle
 	nagged    map[*machine][]*record.Record
@@ -41,15 +42,15 @@ type overheard struct {
 type vice uint
 
 const (
-	// Each liar has two machines, one for each side of the honest operators. So it equivocates in all that it does, and each of
-	// its two stories is sound in itself (Bano and others, "Twins", 2020).
+	// Each liar has two machines with one key, and each speaks to one side of the honest operators. So it equivocates
+	// in all that it does, and each of its two stories is consistent in itself (Bano and others, "Twins", 2020).
 	twins       vice = 1 << iota
 	withholding      // some kinds of message do not reach the victims
 	stalling         // as leader, it is nearly as late as it can be
 	censoring        // as leader, it leaves the victims' reports out
 	forking          // as leader, it shows the victims other blocks, and opens a view without regard to the locks
 	flattering       // it tells each operator that it has voted as that operator has
-	boasting         // its reports mark everything good and first, tick early, say that it is done and has drained, and make up lives
+	boasting         // its reports mark everything good and first, tick too soon, say that it is done and has drained, and make up lives
 	spoiling         // its shares and its copies are wrong
 	posing           // its heartbeats say that it is far ahead, and has missed everything
 	thieving         // it claims each name that it can read
@@ -84,7 +85,7 @@ func (a *adversary) seatsIn(r *roster.Roster) (seats roster.Set) {
 	return seats
 }
 
-// plot draws the liars' vices afresh.
+// plot chooses the liars' vices again at random.
 func (a *adversary) plot() {
 	a.vices = vice(a.Uint32()&a.Uint32())%silent | thieving | oneOf(a.world, 0, 0, twins)
 	if a.chance(0.1) {
@@ -164,7 +165,8 @@ func kindOf(m wire.Message) int {
 	return otherKind
 }
 
-// tamper returns what arrives in place of a message from or to a liar, if anything does, and how late.
+// tamper returns the message that arrives in place of one from or to a liar, and its extra delay. It returns nil to
+// drop the message.
 func (a *adversary) tamper(from, to *machine, message wire.Message) (_ wire.Message, late time.Duration) {
 	if to.lies {
 		return a.screen(message), 0
@@ -217,7 +219,7 @@ func (a *adversary) tamper(from, to *machine, message wire.Message) (_ wire.Mess
 		if a.has(posing) {
 			posed := *m
 			posed.Checkpoint, posed.Decided, posed.Settled, posed.Missed, posed.Headers = m.Checkpoint+5, m.Decided+100, 0, m.Serial, nil
-			posed.Ending = a.chance(0.5) // Either keeps a restarted operator fenced, or tempts it to answer too soon.
+			posed.Ending = a.chance(0.5) // Either value can harm: one keeps a restarted operator fenced, and the other tempts it to answer too soon.
 			posed.Life, posed.Lives = oneOf(a.world, m.Life, cert.LastLife), oneOf(a.world, m.Lives, wire.Lives{})
 			return &posed, 0
 		}
@@ -225,8 +227,8 @@ func (a *adversary) tamper(from, to *machine, message wire.Message) (_ wire.Mess
 	return message, late
 }
 
-// screen returns what a liar's machine hears of a message. It must not learn what else its key has signed, or it would take
-// itself to have lost its memory.
+// screen filters a message on its way to a liar's machine. That machine must not learn what else its key has signed, or
+// its core would conclude that it had lost its memory.
 func (a *adversary) screen(message wire.Message) wire.Message {
 	switch m := message.(type) {
 	case *wire.Heartbeat:
@@ -245,8 +247,9 @@ func prepareOf(b *wire.Block) cert.Entry {
 	return cert.Entry{Kind: cert.KindPrepare, Number: b.Height, Round: b.View, Digest: b.Digest()}
 }
 
-// fork returns a rival of a proposal, on a chain of its own that lacks one seat's reports. If the proposal opens a view, the
-// rival may instead extend an earlier block than the locks allow, with all the leaves or only those that suit it.
+// fork returns a rival of a proposal, on a chain of its own that lacks one seat's reports. If the proposal opens a
+// view, the rival may instead extend an earlier block than the locks allow, and show either all the Leave messages or
+// only those that suit it.
 func (a *adversary) fork(p *wire.Proposal) *wire.Proposal {
 	b, rival := p.Block, &wire.Proposal{Block: a.forks[p.Block.Digest()], Opening: p.Opening}
 	if rival.Block != nil {
@@ -299,7 +302,7 @@ func (a *adversary) boast(from *machine, m *wire.Reports) *wire.Reports {
 	return boasts
 }
 
-// overhear takes a message as it is sent.
+// overhear is called with every message as it is sent.
 func (a *adversary) overhear(from *machine, message wire.Message) {
 	if a.eavesdrop != nil {
 		a.eavesdrop(message)
@@ -333,7 +336,8 @@ func (a *adversary) overhear(from *machine, message wire.Message) {
 	}
 }
 
-// layAmbush has the next operator that says an entry of some kind crash, about when its peers hear that.
+// layAmbush arranges for the next operator that signs an entry of some kind to crash, at about the time when its peers
+// hear that entry.
 func (a *adversary) layAmbush() {
 	kind := cert.Kind(a.IntN(int(cert.KindLeave) + 1))
 	a.ambush = func(e cert.Entry) bool { return e.Kind == kind }
@@ -351,7 +355,7 @@ func (a *adversary) endorse(like cert.Header, seat int, fastPath []wire.Endorsem
 	return wire.NewBatch(a.cast.id, a.cast.private[a.referee.rosters[like.Roster-1].Operators[seat].Key], like, entries, fastPath...)
 }
 
-// tell sends a machine a message from a liar's seat, if the machine still takes the liar for that seat's holder.
+// tell sends a machine a message from a liar's seat, if the machine still believes the liar to hold that seat.
 func (a *adversary) tell(to *machine, seat int, m wire.Message) {
 	to.turn(a.upTo(ms), func() {
 		if a.keys[to.node.Roster().Operators[seat].Key] {

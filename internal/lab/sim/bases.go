@@ -16,12 +16,12 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// This file is the runs in which operators make bases, and newcomers begin from those.
+// This file has the runs in which operators make bases, and newcomers begin from those.
 
-// leastWaste has a base made after every few updates.
+// leastWaste is set so low that a base is made after every few updates.
 const leastWaste = 300
 
-// RunWithBases is Run for a registry that has a history when its storm begins, and that loses more disks.
+// RunWithBases is like Run, but the registry has a history when the faults begin, and loses more disks.
 func RunWithBases(seed uint64, trace io.Writer) Result {
 	w := newWorld(seed, trace)
 	return w.run(func() {
@@ -74,7 +74,8 @@ func (w *world) historyMissing() string {
 	return ""
 }
 
-// keepHistory does what a server does in the background. It takes its time over the history, as a long one would.
+// keepHistory does a server's background work of making bases and fetching the history. It is deliberately slow, as it
+// would be with a long history.
 func (m *machine) keepHistory(maker *ledger.BaseMaker) {
 	m.later(m.upTo(400*ms), func() {
 		if made, _ := maker.Make(); made { // A server only logs a failure.
@@ -107,7 +108,8 @@ func (m *machine) reaches(peer *machine) bool {
 	return peer.node != nil && m.takes(peer.seat, peer.public) && !m.network.blocked[peer.seat].Has(m.seat)
 }
 
-// fetchAsNewcomer is catchup.Fetcher's. It calls fetch once the rest is a matter of the ledger's own pages.
+// fetchAsNewcomer stands in for the method of catchup.Fetcher. It calls fetch once only the ledger's own pages are left
+// to fetch.
 func (m *machine) fetchAsNewcomer(target *cert.Checkpoint, then func(error), fetch func()) {
 	m.later(m.network.delay(), func() {
 		offers, forged := m.poll()
@@ -152,8 +154,8 @@ func (m *machine) fetchBase(base *ledger.BaseCopy, err error, forged forgedBase,
 	}
 }
 
-// poll returns what each seat offers. All liars offer one forged base. Beside it they offer a true one or not, whichever
-// has a newcomer vote while few hold the history, or keeps it from a base.
+// poll returns the bases that each seat offers. All liars offer the same forged base. They add a true one, or do not,
+// whichever is worse: that the newcomer votes while few operators hold the history, or that it gets no base.
 func (m *machine) poll() (offers [][]wire.Base, forged forgedBase) {
 	bySeat, helpful := make([][]wire.Base, m.size), m.liarsVouch || m.chance(0.7)
 	var truth []wire.Base
@@ -175,8 +177,8 @@ func (m *machine) poll() (offers [][]wire.Base, forged forgedBase) {
 	return bySeat, forged
 }
 
-// A forgedBase has every true record, but some in false places. No root would show that, and whoever took it would make
-// a false page of the next update of such a name.
+// A forgedBase has every true record, but gives some the wrong place. No root would show that. An operator that
+// accepted it would write a wrong page at the next update of such a name.
 type forgedBase struct {
 	wire.Base
 	pages [][]byte
@@ -200,7 +202,7 @@ func forgeBase(source *ledger.Ledger, truth wire.Base) forgedBase {
 	return f
 }
 
-// judgeBase takes a machine that has chosen a base. That must be an honest operator's, and more honest operators than
+// judgeBase checks the base that a machine has chosen. It must be an honest operator's, and more honest operators than
 // may lie must hold the whole history.
 func (r *referee) judgeBase(m *machine, chosen wire.Base) {
 	if m.lies || r.faulty().Len() > r.size.Liars()+1 || m.ledger.Fetched() > m.ledger.Held() { // It may go on with what it has begun.

@@ -12,14 +12,15 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// An operator that deletes a frame too soon does harm only if it then restarts, and is then attacked on that very point. One that
-// loses track of an endorsement does harm only if a reader asks for that name just then. Chance supplies neither. So the referee
-// looks at each disk whenever frames have left it, and asks each operator about all that it has endorsed.
+// This file checks that each operator keeps what it is bound by. An operator that deletes a frame too soon does harm
+// only if it then restarts, and is attacked on that very point. One that loses track of an endorsement does harm only
+// if a reader asks for that name just then. Random runs would seldom bring either about. So the referee examines each
+// disk whenever frames have been deleted, and asks each operator about all that it has endorsed.
 //
-// What binds an operator is worked out from what it has sent, and from the certified checkpoints. Its own bookkeeping, which is
-// what could be wrong, has no say.
+// What binds an operator is worked out from what it has sent, and from the certified checkpoints. Its own bookkeeping
+// is not used, since that is what could be wrong.
 
-// A memory is what a restart would find of one epoch.
+// A memory is what a restart would find on an operator's disk of one epoch.
 type memory struct {
 	from *executor.State // the earliest from which the operator might go on
 
@@ -81,15 +82,15 @@ func (r *referee) learnState(m *machine, k *cert.CertifiedCheckpoint) {
 	}
 }
 
-// judgeTrim examines a disk from which frames have just been deleted. Reading it all takes long, so one of n megabytes, which only
-// the scripted floods have, is examined once in n times.
+// judgeTrim examines a disk from which frames have just been deleted. To read it all takes long, so a disk of n
+// megabytes is examined only once in n times. Only the scripted floods make such disks.
 func (r *referee) judgeTrim(m *machine) {
 	if m.trims++; !m.lies && m.trims%(1+m.disk.Used()>>20) == 0 {
 		r.judgeMemory(m, m.stored())
 	}
 }
 
-// judgeMemory demands that frames hold all that still binds the operator that has written them.
+// judgeMemory fails the run unless frames hold all that still binds the operator that has written them.
 func (r *referee) judgeMemory(m *machine, frames []*signer.Frame) {
 	if m.lies || m.deceived || m.onDisk != nil || len(frames) == 0 {
 		return
@@ -113,8 +114,9 @@ func (r *referee) hasLanded(slot record.Slot, checkpoint uint64) bool {
 	return r.landed[slot] != 0 && r.landed[slot] <= checkpoint
 }
 
-// missingReport looks for the reports that are not decided, a report of done among them, and for the bundles and marks behind
-// each receipt that the log may count. A mark of first binds until its slot is in the ledger.
+// missingReport describes a report, bundle or mark that the disk should hold and does not, or returns "". The disk must
+// hold the reports that are not yet decided, including one that says done, and the bundle and marks behind each receipt
+// that the log may still count. A mark of first is needed until its slot is in the ledger.
 func (r *referee) missingReport(m *machine, said *word, kept *memory) string {
 	tallied := map[wire.BundleKey]bool{} // A bundle that comes again gets another receipt, and an open tally holds the later.
 	for _, report := range slices.Backward(said.sent) {
@@ -144,7 +146,8 @@ func (r *referee) missingReport(m *machine, said *word, kept *memory) string {
 	return ""
 }
 
-// missingEndorsement looks for what the operator has endorsed, and the checkpoint lacks.
+// missingEndorsement describes a record that the operator has endorsed, and that neither its checkpoint nor its disk
+// holds. Otherwise it returns "".
 func (r *referee) missingEndorsement(said *word, kept *memory) string {
 	for _, e := range said.entries {
 		switch {
@@ -159,8 +162,8 @@ func (r *referee) missingEndorsement(said *word, kept *memory) string {
 	return ""
 }
 
-// missingVote looks for the operator's view and its lock, for the last block that it has prepared in that view, and for any other
-// that it has prepared and that may yet be needed.
+// missingVote describes a vote that the disk should hold and does not, or returns "". The disk must hold the operator's
+// view and lock, the last block that it has prepared in that view, and any other prepared block that may yet be needed.
 func (r *referee) missingVote(m *machine, said *word, kept *memory) string {
 	if kept.view < said.view {
 		return fmt.Sprintf("that it has entered view %d", said.view)
@@ -188,7 +191,7 @@ func (r *referee) missingVote(m *machine, said *word, kept *memory) string {
 	return ""
 }
 
-// mayBeDecided reports whether a block has left its leader, and lies on no other chain than the decided ones.
+// mayBeDecided reports whether a block has been proposed, and does not conflict with the decided blocks.
 func (r *referee) mayBeDecided(shard int, digest record.Digest) bool {
 	for b := r.blocks[digest]; b != nil; b = r.blocks[b.Parent] {
 		if decided := r.decided[place{shard, b.Epoch, b.Height}]; !decided.IsZero() {
@@ -204,8 +207,9 @@ type endorsement struct {
 	epoch uint64
 }
 
-// question demands that an operator's statements show these of its endorsements, and reports whether it gives any statements. It asks
-// as a mirror would that is as far behind as can be, and as one that is up to date. What an earlier epoch has left uncertified is void.
+// question checks that an operator's statements to readers show some of its endorsements, and reports whether it gives
+// any statements. It asks both as a mirror that is as far behind as can be, and as one that is up to date. Endorsements
+// that an earlier epoch has left uncertified are void, and need not show.
 func (r *referee) question(m *machine, about []endorsement) (answers bool) {
 	for some := range slices.Chunk(about, cert.MaxQuestion-1) {
 		var ask cert.ShortAsk

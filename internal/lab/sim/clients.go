@@ -30,7 +30,7 @@ type sealer struct {
 	openers [][]*seal.Opener // by shard and seat
 }
 
-// coin returns a name of a shard that has not been used.
+// coin returns a new name that belongs to a shard.
 func (w *world) coin(shard int) string {
 	for {
 		w.coined++
@@ -47,7 +47,7 @@ func (w *world) successor(name string, prev *record.Record) record.Content {
 		format = record.Format1
 	}
 	content := record.After(name, prev, format)
-	content.Request = record.RequestID{} // A random one would keep a seed from being played again.
+	content.Request = record.RequestID{} // A random id would make the run differ each time that its seed is played.
 	return content
 }
 
@@ -70,7 +70,8 @@ func (w *world) release(prev *record.Record) *record.Record {
 	return w.referee.meet(must(content.Sign(w.cast.id, prev, w.cast.owners...)), true)
 }
 
-// forge makes a record that would follow prev, but for who signed it. After an owned record, it passes for a well-signed claim.
+// forge makes a record that would follow prev, except that the wrong key has signed it. If prev has an owner, the
+// forgery looks like a well-signed claim.
 func (w *world) forge(name string, prev *record.Record) *record.Record {
 	content, thief := w.content(name, prev), w.cast.offline[0]
 	if prev != nil && !prev.Owner.IsNobody() {
@@ -128,13 +129,13 @@ func (w *world) spoil(e seal.Envelope, seats roster.Set) seal.Envelope {
 	return e
 }
 
-// A client has one record to get certified, or with none it only looks.
+// A client is a simulated user. It has one record to get certified, or with none it only looks names up.
 type client struct {
 	*world
 	record   *record.Record
 	envelope seal.Envelope
 	sponsor  admission.Sponsor // whose key it proves, if any
-	spoilt   bool              // its envelope is, so it may be refused for good
+	spoilt   bool              // its envelope is spoilt, so it may be refused for good
 	outcome  *record.Record    // once it holds a certificate
 	refused  bool              // for good
 	floor    uint64            // the name's newest version that could be certified when its claim was sealed
@@ -206,7 +207,7 @@ func (c *client) sendTo(m *machine) {
 	})
 }
 
-// unanswered names a record whose client insists, and has no outcome.
+// unanswered names a record whose client keeps sending it, and has no outcome. It returns "" if there is none.
 func (w *world) unanswered() string {
 	for _, c := range w.patient {
 		if c.outcome == nil && !c.refused && (!c.ahead || w.referee.hasWon(c.record.Prev)) {
@@ -285,7 +286,8 @@ func (c caller) believe(certified *cert.Certified) {
 	}
 }
 
-// refusedForGood checks a verdict. The only valid record that deserves one follows a record that has lost.
+// refusedForGood checks that a final refusal was deserved. The only valid record that deserves one is the successor of
+// a record that has lost.
 func (c caller) refusedForGood(reason wire.Reason) {
 	r := c.record
 	before := c.referee.winners[record.Slot{Name: r.Slot().Name, Version: r.Version - 1}]

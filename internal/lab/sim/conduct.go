@@ -11,7 +11,7 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// conduct is what the referee remembers of one honest machine, whatever happens to its disk.
+// conduct is what the referee remembers of what one honest machine has said, whatever happens to its disk.
 type conduct struct {
 	batches map[place]*cert.Header // all that it has sent
 	last    *cert.Header           // the newest of those
@@ -27,11 +27,11 @@ type conduct struct {
 
 	sinceReplay int // counts its ticks, for judgeProofs
 
-	checkpoint uint64 // its ledger's
+	checkpoint uint64 // the number of its ledger's checkpoint
 	inForce    uint64 // the roster of the last epoch in which it has spoken
 }
 
-// says notes a batch that the machine sends, and reports whether that is for the first time.
+// says notes a batch that the machine sends, and reports whether it is sent for the first time.
 func (m *machine) says(h *cert.Header) bool {
 	if m.referee.inspect(m); m.lies {
 		return false
@@ -120,7 +120,7 @@ func (r *referee) examineDisk(m *machine) {
 	r.judgeMemory(m, frames)
 }
 
-// delivered takes a message that is about to be given to a node.
+// delivered is called with each message just before a node is given it.
 func (r *referee) delivered(to *machine, message wire.Message) {
 	switch m := message.(type) {
 	case *wire.Proposal:
@@ -136,10 +136,12 @@ func (r *referee) delivered(to *machine, message wire.Message) {
 
 const outnumbered = "old disks that voted beside a full set of liars"
 
-// inspect checks that a machine which has forgotten what it said takes no more part in that epoch until it has rejoined.
+// inspect checks that a machine which has forgotten what it signed takes no more part in that epoch until it has
+// rejoined.
 //
-// There is one excuse. If none of the peers that it has heard could tell it so, it may vote, since no protocol can tell that from a
-// restart. It is then one of the four liars until its key is replaced, and the run goes on. Only a fifth ends the run.
+// There is one excuse. If none of the peers that it has heard could tell it so, it may vote, since no protocol can tell
+// that case from a restart. It then counts as one of the four liars until its key is replaced, and the run goes on.
+// Only a fifth such operator ends the run.
 func (r *referee) inspect(m *machine) {
 	if m.onDisk == nil || m.lies || m.isMisled() {
 		return
@@ -162,8 +164,8 @@ func (r *referee) inspect(m *machine) {
 	}
 }
 
-// looksNew reports whether a disk that has said nothing is at the very start of an epoch. That is how every operator begins, and
-// nine who begin together must be able to answer readers, so such a disk may be believed.
+// looksNew reports whether a disk has signed nothing, and is at the very start of an epoch. Such a disk may be
+// believed: every operator begins like that, and nine who begin together must be able to answer readers.
 func looksNew(onDisk *cert.Header, s wire.Status) bool {
 	return onDisk.Epoch+onDisk.Number == 0 && s.Checkpoint.Number == s.Epoch
 }

@@ -10,12 +10,14 @@ import (
 	"github.com/ark-registry/ark/internal/store/members"
 )
 
-// An operator that knows which keys have been retired must take nothing on their word, whatever happens to its data. The changes of
-// roster are kept apart from that.
+// This file checks what operators do with the forgeries of retired keys.
 //
-// One that has lost the changes too, or was away while they were made, has no way to tell until it hears of them. It may be deceived
-// meanwhile, and what it has then signed makes it one of the four until its key is replaced. But once it has heard, it must give up
-// all that it was told, and come back by itself.
+// An operator that knows which keys have retired must believe nothing that they sign, whatever happens to its data
+// directory. The changes of roster are stored apart from that.
+//
+// One that has lost the changes too, or was away while they were made, cannot tell until it hears of them. It may be
+// deceived meanwhile, and what it then signs makes it one of the four liars until its key is replaced. But once it has
+// heard, it must give up all that it was told, and recover by itself.
 
 // A belief is how far one machine can be, or has been, misled by retired keys.
 type belief struct {
@@ -26,7 +28,7 @@ type belief struct {
 	tainted   bool // it has ever so spoken
 }
 
-// noteForgery takes a checkpoint that retired keys have made up, or one that follows from that.
+// noteForgery records a checkpoint that retired keys have made up, or one that follows from such a checkpoint.
 func (r *referee) noteForgery(s *wire.Snapshot) {
 	k := &s.Checkpoint.Checkpoint
 	r.forgeries, r.forgedStates[k.Digest()] = append(r.forgeries, s), must(executor.Restore(k, s.ExecutorState, nil))
@@ -36,12 +38,13 @@ func (r *referee) isForged(k *cert.CertifiedCheckpoint) bool {
 	return len(r.forgedStates) > 0 && k != nil && r.forgedStates[k.Digest()] != nil
 }
 
-// isUnwary reports whether an honest machine that was exposed still takes more than four of the adversary's keys to be seated.
+// isUnwary reports whether an honest machine's roster is so old that the adversary holds more than four of its keys.
 func (m *machine) isUnwary() bool {
 	return m.exposed && m.node != nil && !m.lies && m.adversary.seatsIn(m.verifier.Roster()).Len() > m.size.Liars()
 }
 
-// isMisled reports whether what a machine says may rest on the word of retired keys. It has one turn in which to think again.
+// isMisled reports whether what a machine says may rest on a forgery by retired keys. After it hears of the true
+// rosters, it is given one turn to correct itself.
 func (m *machine) isMisled() bool { return m.onForgery || m.exposed && !m.heard }
 
 func (r *referee) isOnTrueChain(m *machine) bool {
@@ -84,7 +87,7 @@ func (w *world) expose(m *machine) {
 	w.after(time.Second+w.upTo(2*time.Second), w.network.heal)
 }
 
-// judgeFetch takes a checkpoint whose pages an operator asks for.
+// judgeFetch checks a checkpoint whose pages an operator asks for.
 func (r *referee) judgeFetch(m *machine, k *cert.Checkpoint) {
 	if r.forgedStates[k.Digest()] != nil && !m.lies && !m.exposed {
 		r.violate("%v fetches a checkpoint that retired keys have forged, though it has known of their retirement", m)
@@ -103,8 +106,8 @@ func (r *referee) followForgery(m *machine) {
 	}
 }
 
-// judgeBelief takes a machine after a turn. It must be on the true chain of rosters unless it is exposed, and once it has
-// caught up with that chain, it must have left any forged epoch.
+// judgeBelief checks a machine after each turn. It must be on the true chain of rosters unless it is exposed. Once it
+// has caught up with that chain, it must have left any forged epoch.
 func (r *referee) judgeBelief(m *machine) {
 	if m.lies || len(r.adversary.retired) == 0 {
 		return
@@ -117,8 +120,9 @@ func (r *referee) judgeBelief(m *machine) {
 	}
 }
 
-// judgeHearsay takes what an honest operator sends to anyone, and reports whether the other rules excuse it for being deceived. The
-// answer to a peek is not judged: the server, which the simulator does not run, decides whether the ledger is fit for that.
+// judgeHearsay checks what an honest operator sends to anyone, and reports whether the other rules must excuse it
+// because it has been deceived. The answer to a peek is not judged. The server decides whether the ledger is fit for
+// that, and the simulator does not run the server.
 func (r *referee) judgeHearsay(m *machine, message wire.Message) (excused bool) {
 	var k *cert.CertifiedCheckpoint
 	switch message := message.(type) {
@@ -142,8 +146,9 @@ func (r *referee) judgeHearsay(m *machine, message wire.Message) (excused bool) 
 	return m.isMisled()
 }
 
-// judgeFraming takes a header that an operator has signed in a forged epoch. That epoch could have had the number of a true one, so
-// nothing that contradicts the header may convict the operator before a reader who has the true rosters.
+// judgeFraming checks that a header which an operator has signed in a forged epoch cannot be used to frame it. That
+// epoch could have the number of a true one, in which the operator signs something else. A reader who has the true
+// rosters must not accept the two as evidence.
 func (r *referee) judgeFraming(m *machine, h *cert.Header) {
 	reader := cert.NewVerifier(r.cast.genesis)
 	must(0, reader.Follow(r.changes()...))

@@ -38,7 +38,7 @@ func (a *adversary) contraband(seat, shard int, epoch uint64) *wire.Bundle {
 	return b
 }
 
-// aLiar returns a seat that a machine takes a liar for the holder of.
+// aLiar returns a seat that a liar holds, as far as a machine knows.
 func (a *adversary) aLiar(to *machine) (seat int, ok bool) {
 	if to.node == nil || a.has(silent) {
 		return 0, false
@@ -93,7 +93,8 @@ func (a *adversary) overspend() {
 	}
 }
 
-// handOf returns a liar's bundle as a seat is shown it. Most get only their own shares, so one envelope is opened in several forms.
+// handOf returns the copy of a liar's bundle that one seat is shown. Most seats get only their own shares, so one
+// envelope is opened in several forms.
 func handOf(b *wire.Bundle, seat int) *wire.Bundle {
 	if (b.Number+uint64(seat))%3 == 0 {
 		return b
@@ -101,8 +102,8 @@ func handOf(b *wire.Bundle, seat int) *wire.Bundle {
 	return b.CopyFor(seat)
 }
 
-// nag claims a name, and shows the release of one that it has claimed before to a single operator. Nobody repairs a release, so that
-// operator's mark binds it only until the tally lapses.
+// nag claims a name, and shows the release of one that it has claimed before to just one operator. No seat repairs a
+// release, so that operator's mark binds it only until the tally lapses.
 func (a *adversary) nag() {
 	to := a.anyone()
 	seat, ok := a.aLiar(to)
@@ -121,7 +122,7 @@ func (a *adversary) nag() {
 	})
 }
 
-// nagAgain shows an operator all those releases again, just after it has resumed and has read its marks back.
+// nagAgain shows an operator all those releases again, just after it has resumed and has read its marks back from disk.
 func (a *adversary) nagAgain(to *machine) {
 	if len(a.nagged[to]) == 0 {
 		return

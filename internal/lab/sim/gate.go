@@ -9,10 +9,10 @@ import (
 	"github.com/ark-registry/ark/seal"
 )
 
-// The referee judges the rules of an opening by the shares that honest operators let out, the decided blocks and the true time. The executor's
-// own gate, which is what could be wrong, has no say.
+// This file checks the rules of an opening. The referee goes by the shares that honest operators send, the decided
+// blocks and the true time. It does not use the executor's own gate, since that is what could be wrong.
 
-// A gateLog is what the referee remembers for that.
+// A gateLog is what the referee remembers in order to check the rules of an opening.
 type gateLog struct {
 	envelopes map[seal.Share]record.Digest // the identity of each share's
 	carriers  map[record.Digest]roster.Set // the lanes that have carried each envelope
@@ -35,7 +35,8 @@ func (g *gateLog) carry(b *wire.Bundle) {
 	}
 }
 
-// judgeGate takes an honest operator's shares. The agreed time is never ahead of the true one, so that bounds the bell, the draws and the allowances.
+// judgeGate checks that an honest operator sends shares no sooner than the bell, the draws and the allowances permit.
+// It uses the true time, since the agreed time is never ahead of that.
 func (r *referee) judgeGate(from *machine, m *wire.Shares) {
 	rules, block, now := r.rules.Opening, place{from.shard, m.Epoch, m.Height}, founded.Add(r.now).Unix()
 	if _, judged := r.gate.opened[block]; judged || !rules.Rationed() || r.roster().Rules.Opening != rules || r.decided[block].IsZero() {
@@ -60,7 +61,8 @@ func (r *referee) judgeGate(from *machine, m *wire.Shares) {
 	r.charge(from, m)
 }
 
-// checkpointsUpTo counts those that an epoch's ticks have ended, and reports whether a decided block has ended the last of them.
+// checkpointsUpTo counts the checkpoints that an epoch's ticks have ended up to a block, and reports whether that block
+// has ended the last of them.
 func (r *referee) checkpointsUpTo(block place) (count uint64, ends bool) {
 	var ticks roster.Set
 	for at := (place{block.shard, block.epoch, 1}); at.number <= block.number; at.number++ {
@@ -76,7 +78,7 @@ func (r *referee) checkpointsUpTo(block place) (count uint64, ends bool) {
 	return count, ends
 }
 
-// charge demands that no lane has had more envelopes opened than its allowance could have paid for.
+// charge checks that no lane has had more envelopes opened than its allowance could have paid for.
 func (r *referee) charge(from *machine, m *wire.Shares) {
 	most := r.rules.ClaimsBurst + int(float64(r.rules.ClaimsPerDay)*r.now.Seconds()/(24*time.Hour).Seconds())
 	for at := 0; at < len(m.Column); at += seal.ShareSize {

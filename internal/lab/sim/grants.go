@@ -9,8 +9,9 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// A new life begins from the checkpoint that grants it, and knows nothing else. If that checkpoint lacked a write, the operator could
-// hide it from a reader or endorse its rival, but only a precise attack would show that. So the referee examines the checkpoint itself.
+// An operator that rejoins begins its new life from the checkpoint that grants it, and knows nothing else. If that
+// checkpoint lacked a write, the operator could hide the write from a reader, or endorse its rival. Only a precise
+// attack would show that, so the referee examines the checkpoint itself.
 
 // A lifespan names one life of one seat.
 type lifespan struct {
@@ -35,7 +36,7 @@ func newGrantLog() grantLog {
 	return grantLog{asked: map[lifespan]time.Duration{}, granted: map[lifespan]bool{}}
 }
 
-// meetBlock takes a block that has been proposed.
+// meetBlock is called with each block that has been proposed.
 func (r *referee) meetBlock(shard int, b *wire.Block) {
 	if r.blocks[b.Digest()] == nil {
 		for _, report := range b.Reports {
@@ -49,7 +50,7 @@ func (r *referee) meetBlock(shard int, b *wire.Block) {
 	r.blocks[b.Digest()] = b
 }
 
-// learnGrants takes the epoch's state at a checkpoint that a ledger has just reached.
+// learnGrants notes the grants in an epoch's state, at a checkpoint that a ledger has just reached.
 func (r *referee) learnGrants(at place, e *epoch.Epoch) {
 	for seat, rejoin := range e.Rejoins {
 		if life := (lifespan{at.shard, seat, e.Number, rejoin.GrantedLife}); life.life > 0 && !r.rejoins.granted[life] {
@@ -59,8 +60,9 @@ func (r *referee) learnGrants(at place, e *epoch.Epoch) {
 	}
 }
 
-// judgeGrants keeps promise 1 through rejoins. The checkpoint that grants a life must have settled every slot that the seat's earlier lives
-// have ever endorsed, and every slot that anybody had endorsed or shown when the life was asked for.
+// judgeGrants checks promise 1, that no saved write is lost, through rejoins. The checkpoint that grants a life must
+// have settled every slot that the seat's earlier lives have ever endorsed, and every slot that anybody had endorsed or
+// shown when the life was asked for.
 func (r *referee) judgeGrants() {
 	for _, g := range r.rejoins.grants {
 		asked := r.rejoins.asked[g.lifespan]

@@ -13,8 +13,9 @@ func (m *machine) noteTrueEnd() {
 	}
 }
 
-// hasBeenTold is a newcomer's IsTrueEnd. Nobody tells it anything, unless the scenario has set outgoingCalls. An honest party that
-// has held its seat then passes on the digest that its own operator has logged, and no other.
+// hasBeenTold stands in for a newcomer's IsTrueEnd, the administrator's --true-end. It is false unless the scenario has
+// set outgoingCalls. An honest party that has held the seat then passes on the digest that its own operator has logged,
+// and no other.
 func (m *machine) hasBeenTold(end record.Digest) bool {
 	return m.outgoingCalls && slices.ContainsFunc(m.machines, func(outgoing *machine) bool {
 		return outgoing.seat == m.seat && outgoing.shard == m.shard && !outgoing.lies && outgoing.trueEnd == end

@@ -41,8 +41,9 @@ func (a *adversary) feignRejoin() {
 	}
 }
 
-// startSpare starts an operator's key on an empty disk elsewhere, while the first machine runs on, and is often cut off. Until the calm
-// stops one of them, the two take the seat from each other in turn. That must harm no write. It is a fault for readers, so none asks them.
+// startSpare starts an operator's key on an empty disk elsewhere, while the first machine runs on and is often cut off.
+// The two take the seat from each other in turn, until the faults end and one is stopped. That must harm no write. It
+// does count as a fault for fresh reads, so no reader asks either.
 func (w *world) startSpare() {
 	first := w.anyone()
 	if len(w.changes) > 0 || w.aged > 0 || first.doubled || !w.reckless && !w.canSpare(first.seat) {
@@ -60,7 +61,8 @@ func (w *world) startSpare() {
 	}
 }
 
-// stopSpares leaves one machine for each key. It is booted, since the other may have rejoined where it has yet to look.
+// stopSpares leaves one machine for each key. That one is rebooted, since the other may have rejoined without its
+// knowing.
 func (w *world) stopSpares() {
 	for _, m := range w.machines {
 		isSpare := func(other *machine) bool { return other != m && other.public == m.public && other.shard == m.shard }

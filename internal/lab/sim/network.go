@@ -106,8 +106,8 @@ func (r *route) send(m wire.Message) {
 	}
 }
 
-// mustVerify spares most of the signatures on the commonest messages, if their receiver knows the roster that they were made
-// under. Checking them would take most of a run's time.
+// mustVerify reports whether the receiver should check a message's signatures. Most checks of the commonest messages
+// are skipped, if the receiver knows the roster that they were made under. They would take most of a run's time.
 func (r *route) mustVerify(m wire.Message) bool {
 	switch m.(type) {
 	case *wire.Batch, *wire.Reports, *wire.Proposal, *wire.Passed, *wire.Heartbeat, *wire.Checkpoint, *wire.NewView, *wire.Leave, *wire.Blocks:

@@ -11,7 +11,8 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// A read is one fresh lookup through a mirror of the adversary's, and the honest statements that were gathered for it.
+// A read is one fresh lookup through a mirror that the adversary runs, with the honest statements that were gathered
+// for it.
 type read struct {
 	floor      record.Slot // the newest that was certified when it began
 	proof      proof       // of that
@@ -45,8 +46,9 @@ func (r *referee) read(name record.NameHash, spread time.Duration) {
 	}
 }
 
-// judgeReads keeps promise 3. For each read, it shows the version before the floor with the last checkpoint that lacks the
-// floor, which satisfies the most statements. That is done last, when it is known which checkpoint that is.
+// judgeReads checks promise 3, that a fresh answer is never stale. For each read it tries to pass off the version
+// before the floor, with the last checkpoint that lacks the floor, since that satisfies the most statements. It runs at
+// the end, when that checkpoint is known.
 func (r *referee) judgeReads() {
 	for _, slot := range slices.SortedFunc(maps.Keys(r.horizons), record.Slot.Compare) {
 		if r.landed[slot] > r.horizons[slot] {

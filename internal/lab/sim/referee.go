@@ -14,10 +14,17 @@ import (
 	"github.com/ark-registry/ark/seal"
 )
 
-// The referee keeps the promises. It takes the liars to have signed everything, so an entry counts as certified as soon as enough
-// honest operators have sent it. This file judges what they say together, rules.go what each says alone, bonds.go what each
-// must keep, conduct.go what each does after losing that, deceit.go what each takes from retired keys, gate.go when each opens claims,
-// grants.go what a new life begins with, and reads.go what they tell readers.
+// The referee checks the promises. It assumes that the liars have signed everything, so an entry counts as certified as
+// soon as enough honest operators have sent it. Its files judge:
+//
+//   - referee.go: what the honest operators say together;
+//   - rules.go: what each says by itself;
+//   - bonds.go: what each must keep on disk;
+//   - conduct.go: what each does after losing that;
+//   - deceit.go: what each accepts from retired keys;
+//   - gate.go: when each opens claims;
+//   - grants.go: what a new life begins with;
+//   - reads.go: what they tell readers.
 type referee struct {
 	*world
 	rosters    []*roster.Roster // that are certified
@@ -64,7 +71,7 @@ type known struct {
 	made  time.Duration
 }
 
-// A showing is when the liars could first read a claim of some slot.
+// A showing is the moment at which the liars could first read a claim of some slot.
 type showing struct {
 	at    time.Duration
 	epoch uint64
@@ -82,7 +89,8 @@ type place struct {
 	epoch, number uint64
 }
 
-// A subject is all of an entry but its digest. An honest operator says one thing about each.
+// A subject is an entry without its digest, such as a prepare at some height in some view. An honest operator signs at
+// most one digest for each.
 type subject struct {
 	place
 	kind  cert.Kind
@@ -90,7 +98,8 @@ type subject struct {
 	name  record.NameHash
 }
 
-// A tally holds the honest operators that have said one entry.
+// A tally holds the honest operators that have signed one entry. It is the referee's own count, and not the log's tally
+// of receipts.
 type tally struct {
 	subject
 	digest    record.Digest
@@ -146,7 +155,7 @@ func (r *referee) isDoomed(digest record.Digest) bool {
 	return r.isDoomed(k.Prev)
 }
 
-// overhear takes a message as it is sent.
+// overhear is called with every message as it is sent.
 func (r *referee) overhear(from *machine, message wire.Message) {
 	switch m := message.(type) {
 	case *wire.Proposal:
@@ -216,7 +225,7 @@ func (r *referee) meetBundle(b *wire.Bundle) {
 	}
 }
 
-// count takes an entry of an honest operator's.
+// count adds an honest operator's entry to its tally.
 func (r *referee) count(m *machine, h *cert.Header, e cert.Entry) *tally {
 	s := subject{place{h.Shard, h.Epoch, e.Number}, e.Kind, e.Round, e.Name}
 	var own *tally
@@ -240,7 +249,7 @@ func (r *referee) count(m *machine, h *cert.Header, e cert.Entry) *tally {
 	return own
 }
 
-// weigh sees whether the liars could complete a tally.
+// weigh checks whether the liars' signatures would make a tally a quorum.
 func (r *referee) weigh(t *tally) {
 	if t.certified || !r.canComplete(t) {
 		return
@@ -259,8 +268,9 @@ func (r *referee) weigh(t *tally) {
 	}
 }
 
-// canComplete reports whether the adversary's keys would make a tally a quorum for anyone who has heard of their retirement. Such a
-// party knows some roster in which the adversary has four keys at most, and counts only the signers that are still seated in that.
+// canComplete reports whether the adversary's keys would make a tally a quorum, for a reader who knows which keys have
+// retired. Such a reader has some roster in which the adversary holds four keys at most, and counts only the signers
+// that are still seated in that.
 func (r *referee) canComplete(t *tally) bool {
 	signers := t.seats | r.adversary.seatsIn(t.roster)
 	return signers.Len() >= r.size.Quorum() && slices.ContainsFunc(r.rosters[t.roster.Version()-1:], func(known *roster.Roster) bool {
@@ -268,7 +278,7 @@ func (r *referee) canComplete(t *tally) bool {
 	})
 }
 
-// weighAgain is for when the adversary has gained a key.
+// weighAgain weighs every tally again, after the adversary has gained a key.
 func (r *referee) weighAgain() {
 	for _, t := range r.allTallies {
 		r.weigh(t)
@@ -294,7 +304,8 @@ func (r *referee) endorsed(m *machine, e cert.Entry) (records []*record.Record) 
 	return r.lists[e.Digest]
 }
 
-// certify takes a record for which a certificate could be made. It keeps promises 2 and 5, and notes what promise 1 demands.
+// certify is called with each record for which a certificate could be made. It checks promises 2 and 5, and notes what
+// promise 1 demands.
 func (r *referee) certify(winner *record.Record, how string) {
 	slot := winner.Slot()
 	if earlier := r.winners[slot]; earlier != nil {
@@ -325,7 +336,8 @@ func (r *referee) certify(winner *record.Record, how string) {
 	r.winners[slot], r.newest[slot.Name], r.owed = winner, winner, append(r.owed, slot)
 }
 
-// decide takes a block for which nine commits could be shown. All such blocks must lie on one chain.
+// decide is called with each block for which nine commits could be shown. It checks that all such blocks lie on one
+// chain.
 func (r *referee) decide(at place, view uint64, digest record.Digest) {
 	for ; at.number > 0 && r.decided[at] != digest; at.number-- {
 		if !r.decided[at].IsZero() {
@@ -351,8 +363,9 @@ func (r *referee) agree(at place, checkpoint record.Digest) {
 	r.checkpoints[at] = checkpoint
 }
 
-// expose takes an honest operator's shares. With the liars' own, one is enough to read a claim. Its place must be fixed by
-// then, so its slot must get a winner even if every client has gone.
+// expose is called with an honest operator's shares. With the liars' own shares, one honest share is enough to read a
+// claim. The claim's place in the log must be fixed by then, so its slot must get a winner even if every client has
+// gone.
 func (r *referee) expose(from *machine, m *wire.Shares) {
 	for share := range slices.Chunk(m.Column, seal.ShareSize) {
 		claim := r.shares[seal.Share(share)]
@@ -371,7 +384,8 @@ func (r *referee) expose(from *machine, m *wire.Shares) {
 	}
 }
 
-// countUnsent counts the commits that an operator made durable while no peer was listening. It has counted those itself.
+// countUnsent counts the commits that an operator made durable while no peer was listening. They matter because the
+// operator itself has counted them.
 func (r *referee) countUnsent(m *machine) {
 	for _, f := range m.stored() {
 		for i := 0; f.Batch != nil && i < len(f.Batch.Entries); i++ {
@@ -405,8 +419,8 @@ func (r *referee) inspectLedger(m *machine) {
 	})
 }
 
-// judgeEpochs keeps promise 1 through the ends of epochs. Nothing that was said in one counts in the next, so the checkpoint
-// between them must hold all that could have been certified, and all that has been shown.
+// judgeEpochs checks promise 1, that no saved write is lost, through the ends of epochs. No vote of one epoch counts in
+// the next, so the checkpoint between them must hold all that could have been certified, and all that has been shown.
 func (r *referee) judgeEpochs() {
 	for _, slot := range r.owed {
 		p, certified := r.proofs[slot]

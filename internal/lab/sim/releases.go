@@ -7,10 +7,10 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// This file has the claims that are signed without a look at their name, the liars' replays of them, and the referee's
-// rules for what the executor fills in.
+// This file has the claims that are signed without looking their name up, the liars' replays of them, and the referee's
+// checks of the fields that the executor fills in for such a claim.
 
-// filling is what the referee knows of that.
+// filling is what the referee knows of the claims that the executor fills in.
 type filling struct {
 	filled     map[record.Digest]*record.Record // winners, by the digests that they were sent with
 	releasedAt map[record.Digest]time.Duration  // when each release was certified
@@ -33,7 +33,7 @@ func (w *world) signBlind(name string) *record.Record {
 	return claim
 }
 
-// raceFor has some clients claim a name with no look at it, if a release is still its newest record.
+// raceFor has some clients claim a name without looking it up, if a release is still its newest record.
 func (w *world) raceFor(release *record.Record) {
 	for range oneOf(w, 0, 1, 2, 3) {
 		if w.referee.newest[release.Slot().Name] == release {
@@ -72,8 +72,8 @@ func (r *referee) meetWinner(winner *record.Record) *known {
 	return r.records[winner.Digest()]
 }
 
-// judgeTenure holds a new winner against the version before, which may be nil. It goes by the simulator's clock, and not
-// by the numbers that the executor has compared.
+// judgeTenure checks a new winner's tenure against the version before, which may be nil. It goes by the simulator's
+// clock, and not by the numbers that the executor has compared.
 func (r *referee) judgeTenure(winner, before *record.Record, made time.Duration) {
 	if winner.Name != record.RosterName && winner.Authorised(r.cast.id, before) != nil {
 		r.violate("version %d of %s is certified, and would fail an audit", winner.Version, winner.Name)

@@ -16,9 +16,9 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// Nobody guards a retired key. So the adversary is given each operator key and offline key as soon as every honest operator has left
-// its last epoch, and in time it holds a quorum of an old roster. This file has what it forges with those. deceit.go judges what
-// the honest make of that.
+// Nobody guards a retired key. So the adversary is given each operator key and offline key as soon as every honest
+// operator has left its last epoch, and in time it holds a quorum of an old roster. This file has what it forges with
+// those keys. deceit.go judges what the honest operators make of that.
 
 // A mint holds what the adversary needs for its forgeries.
 type mint struct {
@@ -38,7 +38,7 @@ func newMint() mint {
 	}
 }
 
-// inherit switches off the honest operators that have been ousted, and takes their keys.
+// inherit switches off the honest operators that have lost their seats, and gives their keys to the adversary.
 func (a *adversary) inherit() {
 	for _, m := range a.machines {
 		if !m.ousted() {
@@ -109,7 +109,7 @@ func (a *adversary) forgePast() {
 	case to.isUnwary() && !to.lost && !to.deceived && a.chance(0.8): // It has been away, and may yet vote where it left off.
 	case to.isUnwary() && a.offers[to] != nil && !to.onForgery && a.chance(0.7): // It takes a while to fetch the pages.
 		a.tell(to, seat, a.offers[to])
-	case a.chance(0.1) && !to.isUnwary(): // One that is could never tell such a branch from the true chain.
+	case a.chance(0.1) && !to.isUnwary(): // An unwary operator could never tell such a branch from the true chain.
 		a.tell(to, seat, a.forgeBranch(old))
 	case a.chance(0.1):
 		a.note("rivals of true changes forged")
@@ -125,8 +125,9 @@ func (a *adversary) forgePast() {
 	}
 }
 
-// sendHeartbeatsAsAll has each retired key that an operator takes for a peer's say that it is level with that operator, which may then feel
-// needed, or that it is far ahead, so that the operator asks for a snapshot.
+// sendHeartbeatsAsAll sends an operator a heartbeat from each retired key that it still believes to be a peer's. They
+// say either that they are level with it, so that it may think its vote is needed, or that they are far ahead, so that
+// it asks for a snapshot.
 func (a *adversary) sendHeartbeatsAsAll(to *machine) {
 	s := to.node.Status()
 	p := wire.Heartbeat{Run: 1, Remembers: true, Live: a.chance(0.7), Roster: s.Roster, Epoch: s.Epoch, Checkpoint: oneOf[uint64](a.world, 1, 1<<40)}
@@ -203,7 +204,8 @@ func (a *adversary) stolenLedger(shard int) *ledger.Ledger {
 	return copied
 }
 
-// leadOn has an operator that takes part in a forged epoch, or in one that has long ended, decide a block that ends a checkpoint.
+// leadOn makes an operator that takes part in a forged epoch, or in one that has long ended, decide a block that ends a
+// checkpoint.
 func (a *adversary) leadOn(to *machine, seat int) {
 	s := to.node.Status()
 	state := cmp.Or(a.referee.forgedStates[s.Checkpoint.Digest()], a.referee.states[place{shard: to.shard, number: s.Checkpoint.Number}])
@@ -225,7 +227,8 @@ func (a *adversary) leadOn(to *machine, seat int) {
 	a.tell(to, seat, &wire.Blocks{Decision: a.certify(like, cert.Entry{Kind: cert.KindCommit, Number: b.Height, Digest: b.Digest()}), Blocks: []*wire.Block{b}})
 }
 
-// overhearDeceived completes the certificate of each checkpoint that an operator signs on the word of retired keys.
+// overhearDeceived completes the certificate of each checkpoint that an operator signs while it is deceived by retired
+// keys.
 func (a *adversary) overhearDeceived(from *machine, b *wire.Batch) {
 	for _, e := range b.Entries {
 		if e.Kind == cert.KindCheckpoint && a.signers(b.Header.Roster) != nil {

@@ -100,7 +100,7 @@ func (m *machine) ousted() bool {
 	})
 }
 
-// coerce has the adversary make up for a liar that has been ousted.
+// coerce gives the adversary another operator, in place of a liar that has lost its seat.
 func (w *world) coerce() {
 	if m := w.anyone(); m.seated() && w.faulty().Len() < w.liars.Len() && w.canSpare(m.seat) && w.absent() == "" {
 		w.note("operators coerced", m)

@@ -8,10 +8,11 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// An operator that breaks a rule, say by forgetting a vote in a restart, seldom does harm: that takes a precise attack at that
-// very moment. So the referee does not wait for the harm. It holds each honest operator to the rules on which safety rests.
+// This file checks each honest operator against the rules on which safety rests. To break one, say by forgetting a vote
+// in a restart, seldom does visible harm, since that takes a precise attack at that very moment. So the referee does
+// not wait for the harm.
 
-// A word is what one operator has said in one epoch, as far as the rules look back on it.
+// A word is what one operator has signed in one epoch, as far as the rules need to look back on it.
 type word struct {
 	entries []cert.Entry
 	sent    []*wire.Report
@@ -39,8 +40,8 @@ func (m *machine) wordIn(epoch uint64) *word {
 	return m.words[epoch]
 }
 
-// judgeEntry takes an entry that is sent for the first time. One that was durable before a crash may be sent after later ones,
-// and is judged only on what does not depend on the order.
+// judgeEntry checks an entry that is sent for the first time. One that was durable before a crash may be sent after
+// later ones, so it is judged only on what does not depend on the order.
 func (r *referee) judgeEntry(m *machine, h *cert.Header, e cert.Entry) {
 	said, inOrder := m.wordIn(h.Epoch), h == m.last
 	if said.entries = append(said.entries, e); e.Kind == cert.KindPrepare || e.Kind == cert.KindCommit || e.Kind == cert.KindLeave {
@@ -60,7 +61,7 @@ func (r *referee) judgeEntry(m *machine, h *cert.Header, e cert.Entry) {
 	}
 }
 
-// judgeLife demands that an operator says nothing about a block whose chain has a later life of its seat.
+// judgeLife checks that an operator signs nothing about a block whose chain has a later life of its seat.
 func (r *referee) judgeLife(m *machine, h *cert.Header, e cert.Entry) {
 	var b *wire.Block
 	switch e.Kind {
@@ -78,7 +79,8 @@ func outranks(a, b cert.Entry) bool {
 	return cmp.Or(cmp.Compare(a.Round, b.Round), cmp.Compare(a.Number, b.Number)) > 0
 }
 
-// judgePrepare demands one chain in each view, and that a later view builds on all that an earlier one may have decided.
+// judgePrepare checks that an operator prepares only one chain in each view, and that a later view builds on all that
+// an earlier one may have decided.
 func (r *referee) judgePrepare(m *machine, said *word, b *wire.Block) {
 	last := said.prepared
 	if said.prepared = b; b == nil { // It leads, and its block comes after this vote.
@@ -99,7 +101,7 @@ func (r *referee) judgePrepare(m *machine, said *word, b *wire.Block) {
 	}
 }
 
-// judgeLeave demands that an operator tells the next leader of all that it has voted to commit.
+// judgeLeave checks that an operator's Leave tells the next leader of all that it has voted to commit.
 func (r *referee) judgeLeave(m *machine, leave *wire.Leave) {
 	if leave.Member.Header.Seat != m.seat { // It passes on a peer's, which is judged as that peer sends it.
 		return
@@ -127,7 +129,8 @@ func (w *word) mark(r *record.Record) (own *mark, rivals []*mark) {
 	return own, rivals
 }
 
-// judgeFastPath lets an operator forget that it has marked a rival good, but not before it has passed a checkpoint.
+// judgeFastPath checks an operator's fast-path endorsement against its marks. It may forget that it has marked a rival
+// good, but not before it has passed a checkpoint.
 func (r *referee) judgeFastPath(m *machine, said *word, update *record.Record) {
 	if said.done {
 		r.violate("%v endorses an update on the fast path after it has reported that it is done", m)
@@ -141,7 +144,7 @@ func (r *referee) judgeFastPath(m *machine, said *word, update *record.Record) {
 	}
 }
 
-// judgeReport takes one of an operator's own, as it is sent.
+// judgeReport checks one of an operator's own reports, as it is sent.
 func (r *referee) judgeReport(m *machine, report *wire.Report) {
 	said := m.wordIn(report.Member.Header.Epoch)
 	if report.Number < said.reports || cert.BeginsLife(report.Number) { // A birth can be signed again at any time.

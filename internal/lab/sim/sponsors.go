@@ -14,7 +14,7 @@ import (
 // sponsors are those for which seats keep quotas, in a storm under a roster that rations claims.
 var sponsors = []admission.Sponsor{{1}, {2}}
 
-// A patronage is one sponsor's dealings with one seat.
+// A patronage is a pair of one sponsor and one seat.
 type patronage struct {
 	shard, seat int
 	tag         wire.Tag
@@ -94,7 +94,7 @@ func (m *machine) billedWith(sheets ...bills.Sheet) map[patronage]bills.Line {
 	return sums
 }
 
-// judgeBooks demands that no quota frees more than it has held.
+// judgeBooks checks that no sponsor's quota gets back more than it has set aside.
 func (r *referee) judgeBooks(m *machine) {
 	overfreed := func(a admission.Account) bool { return a.Held < 0 }
 	if r.rules.Rationed() && !m.lies && slices.ContainsFunc(m.node.Stats().Books.Accounts, overfreed) {
@@ -102,8 +102,8 @@ func (r *referee) judgeBooks(m *machine) {
 	}
 }
 
-// judgeBills takes a machine with a new checkpoint. An honest seat may bill a sponsor only for the claims which that has
-// brought to it and which have won, and all seats together for no more names than have been won.
+// judgeBills checks the bills at a machine's new checkpoint. An honest seat may bill a sponsor only for claims that
+// this sponsor has brought to it and that have won. All seats together may bill no more names than have been won.
 func (r *referee) judgeBills(m *machine) {
 	if !r.rules.Rationed() || m.lies {
 		return

@@ -14,7 +14,8 @@ import (
 // weather is how a run's storm stands.
 type weather struct {
 	stormy bool
-	// A reckless storm loses disks beside a full set of liars. That must be safe, but nothing promises progress after it.
+	// reckless is set if the storm loses disks on top of a full set of liars. That must be safe, but nothing promises
+	// progress after it.
 	reckless bool
 }
 
@@ -25,8 +26,8 @@ func usual(size roster.Size, liars roster.Set) setting {
 	return s
 }
 
-// drawSetting makes most registries small, since those are cheap and every quorum in them is tight. In some it lowers limits so
-// far that a few writes meet them.
+// drawSetting chooses a run's setting at random. Most registries are small, since those are cheap and every quorum in
+// them is tight. In some it lowers the limits so far that a few writes meet them.
 func (w *world) drawSetting(seed uint64) setting {
 	size := roster.Size(4)
 	if seed%50 == 0 {
@@ -84,8 +85,8 @@ func (w *world) drawOpening() roster.Opening {
 // Owners fight over a few names, so that their chains grow long.
 var names = []string{"a.ark", "b.ark", "c.ark"}
 
-// storm lets each kind of trouble come at a rate of its own, and leaves some kinds out. A run with all of them at once would
-// seldom get far enough for any to matter.
+// storm runs the part with faults. Each kind of fault comes at a rate of its own, and some kinds are left out. A run
+// with all of them at once would seldom get far enough for any to matter.
 func (w *world) storm() {
 	if w.chance(0.15) {
 		w.age()
@@ -306,7 +307,7 @@ func segmentsOf(disk *faultfs.Memory) []string {
 	return slices.DeleteFunc(must(disk.List()), func(name string) bool { return !strings.HasPrefix(name, "wal-0") })
 }
 
-// calm ends the storm, and demands progress.
+// calm ends the faults, and checks that the registry makes progress.
 func (w *world) calm() {
 	w.note("calms")
 	w.stormy, w.outgoingCalls = false, true // The liars may fall silent in the middle of a handover.
@@ -353,8 +354,9 @@ func (w *world) settle() {
 	w.referee.audit()
 }
 
-// demandTidiness lets all tallies lapse, and demands that no operator still keeps a frame from before. One mark or promise that
-// is never given up would keep every later frame, until the disk was full. It counts checkpoints, whose pace is up to the leader.
+// demandTidiness lets all tallies lapse, and checks that no operator still keeps a frame from before. One mark or
+// promise that is never given up would keep every later frame, until the disk was full. The wait is counted in
+// checkpoints, whose pace is up to the leader.
 func (w *world) demandTidiness() {
 	from := map[*machine]uint64{}
 	for _, m := range w.serving() {

@@ -50,8 +50,9 @@ func (l *load) audit() {
 	l.compareZones(c, histories)
 }
 
-// compareZones holds the zone file and the secondary against the histories. Whoever has seen a write whose outcome was unknown can submit
-// it at any time, as a liar who replays does. So the histories are read again, and a name may be as it was before or after.
+// compareZones checks the zone file and the secondary against the names' histories. Whoever has seen a write whose
+// outcome was unknown can submit it at any time, as a liar who replays does. So the histories are read again
+// afterwards, and a name may be as it was in either reading.
 func (l *load) compareZones(c *caller, histories finals) {
 	exported, later := l.exportZone(), histories
 	before := zoneOf(histories)

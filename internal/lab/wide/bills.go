@@ -17,8 +17,8 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// With --bills, claims are rationed from the genesis on, so every name in the ledger must be on exactly one bill. A sponsor claims all through
-// the run. At the end the statements are held against the ledger, as a new client reads it.
+// With --bills, claims are rationed from the genesis on, so every name in the ledger must be on exactly one bill. A
+// sponsor claims all through the run. At the end the bills are compared with the ledger, as a new client reads it.
 
 // unrationing are the episodes that end by lifting the rules of an opening, after which nothing is billed.
 var unrationing = []string{"bell", "draws", "rations", "draw-absence", "sponsors"}
@@ -85,7 +85,8 @@ func (s *script) beginDraws() {
 // A takings counts claims that have won.
 type takings struct{ all, sponsored int }
 
-// judgeBills demands that every honest operator gives the same statements, and that those count each claim of the ledger once.
+// judgeBills checks that every honest operator gives the same bills, and that those count each claim of the ledger
+// once.
 func (s *script) judgeBills() {
 	s.kill(s.ofSeats(s.liars...)...) // They would go on claiming.
 	s.note("the bills are compared with the ledger")

@@ -17,7 +17,7 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// stall is where slow becomes stalled. It is the limit that cmd/arkcheck/README.md gives.
+// stall is the time after which a slow step counts as stalled. It is the limit that cmd/arkcheck/README.md gives.
 const stall = time.Minute
 
 // prompt is the limit where the documents speak of seconds.
@@ -161,8 +161,9 @@ func (l *load) serves(n *node) bool {
 	return true
 }
 
-// demandWebService is because a mirror that refused every write, and every query of RDAP, would break none of the promises about
-// their answers. A claim goes to the mirror's nearest seat alone, so none is demanded if that may lie.
+// demandWebService checks that the mirrors do take writes over HTTP, and answer RDAP. A mirror that refused them all
+// would break none of the promises about answers. A claim goes only to the mirror's nearest seat, so none is demanded
+// if that seat may lie.
 func (l *load) demandWebService() {
 	all(honest(l.mirrors), func(n *node) bool {
 		update := l.nextVersion(l.ownedName(0))
@@ -174,7 +175,8 @@ func (l *load) demandWebService() {
 	})
 }
 
-// demandNoFalseAlarm is because an operator that takes a crash for a damaged or restored disk gives up its memory, and five stop the registry.
+// demandNoFalseAlarm checks that no operator has mistaken a crash for a damaged or restored disk. One that does gives
+// up its memory, and five such would stop the registry.
 func (l *load) demandNoFalseAlarm(when string) {
 	for _, n := range honest(l.allOperators()) {
 		l.rec.check(restartedOperatorsReturn, n.tampered || l.setAside(n) == nil, 0, "%s has set aside %v, though its disk is sound, %s", n.name, l.setAside(n), when)

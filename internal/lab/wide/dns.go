@@ -57,7 +57,8 @@ func (l *load) askDNS(n *node, name string) event {
 	return e
 }
 
-// learnZoneKey does what a resolver does with the anchor that a gateway has written. It is done once, since the key must never change.
+// learnZoneKey reads the trust anchor that a gateway has written, as a resolver would. It is read only once, since the
+// key must never change.
 func (l *load) learnZoneKey(n *node) {
 	anchor := get(dns.NewRR(string(get(os.ReadFile(l.path("%s.anchor", n.name)))))).(*dns.DS)
 	answer, _, err := (&dns.Client{Net: "tcp", Timeout: gatewayLimit}).Exchange(new(dns.Msg).SetQuestion("ark.", dns.TypeDNSKEY).SetEdns0(4096, true), n.addr())

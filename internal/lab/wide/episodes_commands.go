@@ -9,8 +9,8 @@ import (
 	"github.com/ark-registry/ark/internal/lab/users"
 )
 
-// repeatedCommands runs the same words again, where the load gives each change data of its own. The names are not among those that are
-// audited, since the judge would take a change that is meant to be made twice for one that is repeated.
+// repeatedCommands runs the same command line again, which the load never does, as it gives each change data of its
+// own. Its names are not audited, since the judge would take a change that is meant to be made twice for a fault.
 func (s *script) repeatedCommands() {
 	leader := s.ofSeats(s.leaders(min(1, s.spare()))...)
 	s.note("owners run their commands again, and the leader %s is killed meanwhile", seatsOf(leader))

@@ -61,7 +61,7 @@ func (s *script) rollBackAndRestart(age time.Duration) {
 func (s *script) rollBackAndRestartAll() { s.rollBackAndRestart(6 * time.Second) }
 func (s *script) rollBackAMoment()       { s.rollBackAndRestart(40 * time.Millisecond) }
 
-// killAtRejoin strikes when a peer has the checkpoint that lets the wiped operator in.
+// killAtRejoin kills a wiped operator just as a peer has the checkpoint that grants its rejoin.
 func (s *script) killAtRejoin() {
 	list := s.honestSeats(2)
 	victim, peer := s.operators[list[0]][0], s.operators[list[1]][0]
@@ -76,7 +76,7 @@ func (s *script) killAtRejoin() {
 	}
 }
 
-// ancientDisks go back to before their own seats' new keys, a rejoin and a restart of all.
+// ancientDisks restores disks from before their seats' new keys, a rejoin and a restart of all.
 func (s *script) ancientDisks() {
 	list := s.honestSeats(s.spare())
 	victims := s.ofSeats(list...)
@@ -149,13 +149,15 @@ func (s *script) damage() {
 	s.owed = forgetfulOperatorsReturn
 }
 
-// fiveOldDisks would fork the registry, though nobody lies. Four operators are down while the other nine save writes. Then five of
-// those nine are restored from backups, and the four that know better are down for a while. The five must count as having lost their
-// disks, so the registry has to wait, even once the four are back, until it is rescued.
+// fiveOldDisks checks a case that could fork the registry although nobody lies. Four operators are down while the other
+// nine save writes. Then five of those nine are restored from backups, and the other four, who have the writes, are
+// down for a while. The five must count as having lost their disks. So the registry has to wait until it is rescued,
+// even once the four are back.
 func (s *script) fiveOldDisks() { s.fiveGoBack("old disks", s.restore) }
 
-// fiveSnapshots is the same with whole machines, on which nothing shows that they have gone back. To the nine that then run, it looks
-// just like a power cut, and only the lack of anybody's word for those five keeps them from voting.
+// fiveSnapshots is like fiveOldDisks, but restores whole machines, on which nothing shows that they have gone back. To
+// the nine that then run, it looks just like a power cut. The five are kept from voting only because no administrator
+// vouches for them.
 func (s *script) fiveSnapshots() { s.fiveGoBack("been restored whole", s.rollBack) }
 
 func (s *script) fiveGoBack(how string, goBack func(...*node)) {

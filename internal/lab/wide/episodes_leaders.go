@@ -37,10 +37,11 @@ func (s *script) endure(count int, harm func(seats []int), what string) {
 	s.demandProgress(badLeadersCostSeconds, time.Duration(count)*oneBadLeader+grace, "while "+s.latest)
 }
 
-// oneBadLeader is the most that it costs with the plain patience, which is so if it sends heartbeats and proposes nothing.
+// oneBadLeader is the most that one bad leader may cost a claim, before any timeout has grown. The worst case is a
+// leader that sends heartbeats and proposes nothing.
 const oneBadLeader = 1800 * time.Millisecond
 
-// fourBadLeaders is the least that they cost a write which needs the log.
+// fourBadLeaders is the least that four bad leaders in a row cost a write which needs the log.
 const fourBadLeaders = 4 * 1200 * time.Millisecond
 
 func (s *script) leaderPaused() {
@@ -90,8 +91,8 @@ func (s *script) timeClaims(during func()) (times []time.Duration) {
 	return
 }
 
-// restartsCostAtMost is about what a leader costs who leaves without handing over, so that limit alone would not show one. Most restarts
-// must therefore cost less than half of it.
+// restartsCostAtMost bounds what a restart may cost a claim. A leader that leaves without handing over costs about as
+// much, so this limit alone would not expose one. Most restarts must therefore cost less than half of it.
 const restartsCostAtMost = time.Second
 
 // restartEach stops operators for some time, each as soon as the one before says that it is ready. Every request is owed an answer meanwhile,
@@ -117,12 +118,14 @@ func (s *script) restartEach(count int, down time.Duration, next func(turn int) 
 		"the slowest of %d claims took %.2f s, and %d took %.2f s or more, while %s", len(times), slowest.Seconds(), count/2, usual.Seconds(), what)
 }
 
-// leadersStopped is the worst order for a rolling upgrade. Each stays down for a while, or a quick return would hide that it had not handed over.
+// leadersStopped restarts each leader in turn, which is the worst order for a rolling upgrade. Each stays down for a
+// while, or a quick return would hide that it had not handed over.
 func (s *script) leadersStopped() {
 	s.restartEach(10, 2*restartsCostAtMost, func(int) *node { return s.operators[s.leaders(1)[0]][0] }, "whoever leads is restarted, ten times in a row")
 }
 
-// lateLeadersAdd is what a leader may add to every claim without being replaced. A claim is given as much again for its own way.
+// lateLeadersAdd is the delay that a leader may add to every claim without being replaced. A claim is allowed as much
+// again for its normal latency.
 const lateLeadersAdd = 250 * time.Millisecond
 
 // demandLittleDelay times claims for some 20 s. A few may wait while leaders are replaced, but the usual one only as long as a leader may be late.
@@ -132,7 +135,7 @@ func (s *script) demandLittleDelay(step func()) {
 			step()
 		}
 	})
-	// The median is by time, so that many quick claims cannot make up for a long spell of slow ones.
+	// Weight the median by time, so that many quick claims cannot make up for a long spell of slow ones.
 	var total, sum, usual time.Duration
 	for _, took := range times {
 		total += took

@@ -14,11 +14,13 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// retiredKeys gives nine seats to newcomers. A thief then starts the nine retired keys at their old addresses, on copies of their
-// disks from before the changes. That is a whole second registry, whose answers are fresh by the old roster. It certifies a rival
-// of a saved record, and feeds a mirror that has heard of no change, which is another mirror's upstream.
+// retiredKeys gives nine seats to newcomers. A thief then starts the nine retired keys at their old addresses, on
+// copies of their disks from before the changes. That makes a whole second registry, whose answers are fresh by the old
+// roster. It certifies a rival of a saved record, and feeds a mirror that has heard of no change, which is another
+// mirror's upstream.
 //
-// Nothing can protect a reader who has not heard of the changes, so the new clients are given them. All others must be unmoved.
+// Nothing can protect a reader who has not heard of the changes, so the new clients are given them. No other reader or
+// server may be misled.
 func (s *script) retiredKeys() {
 	leaked := s.honestSeats(seats - tolerated)
 	dupe, oldChanges := s.mirrors[0], s.observer.Verifier().Changes(1)

@@ -47,7 +47,7 @@ func (s *script) overload() {
 // slowOperator lets one honest operator run for a third of the time.
 func (s *script) slowOperator() { s.throttle(s.ofSeats(s.honestSeats(1)...), 50*time.Millisecond) }
 
-// starvedOperator is one of just nine, and cannot keep up with the rush.
+// starvedOperator leaves just nine operators, of which one has too little processor to keep up with the rush.
 func (s *script) starvedOperator() {
 	list := s.honestSeats(1 + s.spare())
 	s.kill(s.ofSeats(list[1:]...)...)
@@ -99,7 +99,8 @@ func (s *script) bigRace() {
 	}
 }
 
-// convictions wants evidence against the liars who sign two things where they may sign one, as the load's races tempt them to.
+// convictions checks that there is evidence against the liars who sign two things where they may sign one, as the
+// load's races tempt them to.
 func (s *script) convictions() {
 	for i, seat := range s.liars {
 		if strings.Contains(s.lies[i%len(s.lies)], "equivocate") {

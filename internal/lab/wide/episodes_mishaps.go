@@ -25,7 +25,8 @@ func (s *script) demandSetAside(n *node, before int) {
 	s.rec.check(badDisksAreNoticed, ok, 0, "%s has set nothing aside after: %s", n.name, s.latest)
 }
 
-// rotEverywhere leaves no honest server a sound ledger. Each has its bad byte in another place, so they can mend each other.
+// rotEverywhere spoils a byte of every honest server's ledger. Each has its bad byte in another place, so they can mend
+// each other.
 func (s *script) rotEverywhere() {
 	victims, before := honest(append(s.allOperators(), s.mirrors...)), map[*node]int{}
 	s.stop(victims...)
@@ -40,7 +41,8 @@ func (s *script) rotEverywhere() {
 	}
 }
 
-// wrongLogs harms the write-ahead log of each honest operator in turn, in one of the ways that an accident or a slip might.
+// wrongLogs harms the write-ahead log of each honest operator in turn, in one of the ways that an accident or a
+// careless administrator might.
 func (s *script) wrongLogs() {
 	const inTheFirstFrame = 100
 	segments := func(n *node) []string { return get(filepath.Glob(s.path("%s/wal-0*", n.data()))) }
@@ -73,7 +75,7 @@ func (s *script) wrongLogs() {
 	})
 }
 
-// disksFail lets no file of some operators grow at all, so each must exit.
+// disksFail keeps all the files of some operators from growing, so each of those must exit.
 func (s *script) disksFail() {
 	victims := s.ofSeats(s.honestSeats(s.spare())...)
 	s.note("the disks of %s take no more writes", seatsOf(victims))

@@ -114,7 +114,8 @@ func (l *load) stillAbsent(c *caller, names []string) (absent []string) {
 	return absent
 }
 
-// shakeMemories has operators forget what they can, since the phase and the allowances must outlast that. The snapshots are the caller's.
+// shakeMemories restarts operators in ways that make them forget what they can, since the opening's phase and the
+// allowances must outlast that. The caller has taken the snapshots.
 func (s *script) shakeMemories(forgetful []int) {
 	s.sleep(4 * time.Second)
 	s.kill(s.allOperators()...)
@@ -165,7 +166,8 @@ func (s *script) bell() {
 	})
 }
 
-// demandNotOpen has a client with only the genesis file, which names no opening, be told the time.
+// demandNotOpen checks that a client is told the opening time, although it has only the genesis file, which names no
+// opening.
 func (s *script) demandNotOpen(opens time.Time) {
 	c, name, token := s.dial(viaNew), s.nameIn(0), s.token()
 	defer c.Close()
@@ -229,8 +231,9 @@ func (s *script) draws() {
 	}
 }
 
-// drawAbsence keeps one honest operator away for longer than a window. Beside four liars who help only their own bundles, no other claim
-// can enter meanwhile. For each name an honest claimant races the liars' friend, who hands them its claim unsealed.
+// drawAbsence keeps one honest operator away for longer than a window. With four liars who help only their own bundles,
+// no other claim can enter the log meanwhile. For each name, an honest claimant races a friend of the liars, who hands
+// them its claim unsealed.
 func (s *script) drawAbsence() {
 	defer s.liftRules()
 	if !s.adoptDraws() {

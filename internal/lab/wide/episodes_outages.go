@@ -34,12 +34,12 @@ func (s *script) powerCutAll() {
 	s.wait(2 * time.Second)
 }
 
-// powerCutSome leaves the others with connections to hosts that have forgotten them.
+// powerCutSome cuts the power of some hosts, which leaves the others with connections that those hosts have forgotten.
 func (s *script) powerCutSome() {
 	for _, count := range []int{s.spare(), 7} {
 		victims := s.ofSeats(s.honestSeats(count)...)
 		s.powerCut(victims...)
-		for _, n := range victims { // So few must return with no administrator.
+		for _, n := range victims { // With so few lost, they must return without an administrator.
 			n.machine.Lock()
 			n.machine.booted = count > s.spare()
 			n.machine.Unlock()
@@ -63,7 +63,8 @@ func (s *script) outage() {
 	})
 }
 
-// partition leaves no side nine keys, though the liars are on both, and the mirrors reach all.
+// partition splits the operators so that neither side has nine keys. The liars are on both sides, and the mirrors reach
+// all.
 func (s *script) partition() {
 	list := s.honestSeats(seats)
 	size := 8 - len(s.liars)
@@ -77,7 +78,8 @@ func (s *script) partition() {
 	s.window(event{Kind: kindParted}, func() { s.sleep(12 * time.Second) })
 }
 
-// longCut ends just after one of TCP's retransmissions, which by then are 100 s apart.
+// longCut is how long a long partition lasts. It ends just after one of TCP's retransmissions, which by then are 100 s
+// apart.
 const longCut = 125 * time.Second
 
 // longPartition parts five honest operators from the rest, so that neither side has a quorum.
@@ -97,14 +99,15 @@ func (s *script) longPowerCut() {
 	s.window(event{Kind: kindOutage}, func() { s.sleep(longCut) })
 }
 
-// pauseAll outlasts every timer, even that of an idle connection. Only the clients go on.
+// pauseAll pauses every server for longer than any timer, even that of an idle connection. Only the clients go on.
 func (s *script) pauseAll() {
 	s.pause(s.all()...)
 	s.note("pause every server for 65 s")
 	s.sleep(65 * time.Second)
 }
 
-// chaos waits for nothing. Only operators of one fixed group lose their memory, so that those and the liars never exceed four.
+// chaos makes one fault after another, without waiting for recovery. Only operators of one fixed group lose their
+// memory, so that those and the liars never exceed four.
 func (s *script) chaos() {
 	forgetful := s.honestSeats(s.spare())
 	s.owed = forgetfulOperatorsReturn

@@ -29,7 +29,7 @@ func (s *script) mirrorsSilent() {
 	s.served("all mirrors and relays are cut off from the operators", 25*time.Second)
 }
 
-// mirrorsOld goes back to the disks of the run's first seconds.
+// mirrorsOld restarts the mirrors on their disks from the run's first seconds.
 func (s *script) mirrorsOld() {
 	for range 2 {
 		for _, n := range s.mirrors {
@@ -47,14 +47,14 @@ func (s *script) mirrorsOld() {
 	}
 }
 
-// mirrorsOldAlone leaves them nobody to catch up with.
+// mirrorsOldAlone does the same as mirrorsOld, but leaves the mirrors nobody to catch up with.
 func (s *script) mirrorsOldAlone() {
 	s.rollBack(s.mirrors...)
 	must(s.cut(hostsOf(s.mirrors), allBut()))
 	s.start(s.mirrors...)
 	s.window(event{Kind: kindAlone}, func() {
 		s.served("all mirrors and relays are started on old disks, and cut off from the operators", 12*time.Second)
-		// An old client has left these mirrors by now. A new one has yet to find out.
+		// Use new clients. An old one has left these mirrors by now, and a new one has yet to find out.
 		for range hotNames {
 			name, _ := s.hotName()
 			c := s.dial(viaNew)

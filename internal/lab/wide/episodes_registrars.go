@@ -75,8 +75,9 @@ func (s *script) bulkJobs() {
 
 var outcomeOfRow = map[string]outcome{"saved": saved, "lost": lost}
 
-// finishJob runs one bulk command until it has a result for each name, records those, and returns the names that were saved.
-// The first runs are killed, and after each the owner changes some of the names that are done, so that a row which is applied again shows.
+// finishJob runs one bulk command until it has a result for each name. It records the results, and returns the names
+// that were saved. The first runs are killed. After each, the owner changes some of the names that are done, so that it
+// shows if a row is applied again.
 func (l *load) finishJob(verb string, names []string, from []*record.Record) (done []string) {
 	home := l.newHome()
 	defer os.RemoveAll(home)
@@ -163,7 +164,8 @@ func (s *script) keyLists() {
 	s.rec.check(trueLists, listed > 0, 0, "no list had any name")
 }
 
-// managers has a manager try record after record that would displace the owner's one. The manager's own host shows that its records count.
+// managers has a manager try one record after another that would displace the owner's. A host that only the manager has
+// shows that its records are being served at all.
 func (s *script) managers() {
 	const ownHost = "www 60 A 192.0.2.1\n"
 	manager, token := s.owners.Keys[4], s.token()

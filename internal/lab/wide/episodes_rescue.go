@@ -157,7 +157,7 @@ func (s *script) coveted() []string {
 	return append([]string{"invented.ark"}, slices.Collect(maps.Keys(s.certificates))...)
 }
 
-// demandKept is because no saved write may be given up, whether or not the plan lists it.
+// demandKept checks that no saved write has been given up, whether or not the rescue's plan lists it.
 func (s *script) demandKept(givenUp map[string]uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

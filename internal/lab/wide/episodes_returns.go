@@ -8,8 +8,8 @@ import (
 	"github.com/miekg/dns"
 )
 
-// A client asks every server for a stale answer, and keeps the newest. So does a mirror's HTTP port. One server that answers from
-// an old disk is then hidden by the rest, and these episodes ask each by itself.
+// These episodes ask each server by itself. A client asks every server for a stale answer and keeps the newest, and so
+// does a mirror's HTTP port. That would hide one server that answers from an old disk.
 
 // askEach has new clients, who can reach only one server, read busy names there from the moment that it listens.
 func (s *script) askEach(servers ...*node) {
@@ -74,8 +74,8 @@ func (s *script) wipedAlone() {
 	}
 }
 
-// primaryOld starts the zone's primary on an old disk and on an empty one, while it reaches only an operator that has been wiped.
-// The judge holds each transfer against those before it.
+// primaryOld starts the zone's primary on an old disk and on an empty one, while it reaches only an operator that has
+// been wiped. The judge compares each transfer with those before it.
 func (s *script) primaryOld() {
 	forgetful := s.honestSeats(min(1, s.spare()))
 	s.snapshot(s.primary)

@@ -93,8 +93,9 @@ func (s *script) handOver(seat int, successor roster.Operator, newcomers []*node
 
 var endInLog = regexp.MustCompile(` end=([0-9a-f]{64})`)
 
-// handoverWaits gives an honest seat to a newcomer while four others are down, so that only eight staying seats can show it where the old
-// roster ended. It must wait and say so, also with a false digest. With the one from the outgoing operator's log it must be the ninth.
+// handoverWaits gives an honest seat to a newcomer while four others are down, so that only eight staying seats can
+// show it where the old roster ended. It must wait and say so, even when given a false digest. With the digest from the
+// outgoing operator's log, it must become the ninth voter.
 func (s *script) handoverWaits() {
 	list := s.honestSeats(1 + s.spare())
 	outgoing := s.operators[list[0]]
@@ -140,7 +141,8 @@ func (s *script) outageInChange() {
 	s.sleep(6 * time.Second)
 	s.rekeySeat(list[0], func() {})
 	s.note("%v are down, and seat %d is between its old key and its new one", list[1:], list[0])
-	// Only a reader who was handed the change must refuse the old key's checkpoints, and the load has none.
+	// Make a reader who was handed the change. Only such a reader must refuse the old key's checkpoints, and the load
+	// has none.
 	v := s.observer.Verifier()
 	handed := &caller{get(client.Dial(s.ctx, client.Config{
 		Reveal: true, Genesis: s.genesis, Memory: client.NoMemory, HandedChanges: v.Changes(0),
@@ -195,7 +197,7 @@ func (s *script) rekeyAll() {
 	}, func(demand func() bool) bool { return demand() })
 }
 
-// amend changes the rules, once eight offline keys have failed to.
+// amend changes the rules. It first checks that eight offline keys are too few for that.
 func (s *script) amend() {
 	present := s.observer.Verifier().Roster()
 	rules := present.Rules
@@ -207,8 +209,9 @@ func (s *script) amend() {
 	s.changeRules(s.trouble)
 }
 
-// demandNoChange sends a bad change of roster. An error proves little, since the client would not believe its certificate, or may
-// have given up too soon. So a lookup must then show that its version has no record.
+// demandNoChange sends a bad change of roster, and checks that it is not saved. An error proves little, since the
+// client would not believe such a certificate, or may have given up too soon. So a lookup must then show that the
+// version has no record.
 func (s *script) demandNoChange(otherwise string, change *record.Record) {
 	ctx, cancel := context.WithTimeout(s.ctx, lookupLimit)
 	defer cancel()
@@ -229,7 +232,8 @@ func (s *script) changeRules(meanwhile func()) bool {
 	}, meanwhile)
 }
 
-// manyChanges is what the years bring. The list of changes outgrows what a client may send in one message.
+// manyChanges makes as many changes of roster as years would, until their list is more than a client may send in one
+// message.
 func (s *script) manyChanges() {
 	for i := 0; i < 260 && s.changeRules(func() {}); i++ {
 		if s.latest = fmt.Sprint("change ", i+2, " of the rules"); i%20 == 0 {
@@ -240,7 +244,7 @@ func (s *script) manyChanges() {
 
 func (s *script) sleepers() { s.sleepThrough(tolerated + 1) }
 
-// longSleepers wake to find that fewer than five of the operators that they knew are left.
+// longSleepers keeps some servers away until fewer than five of the operators that they knew are left.
 func (s *script) longSleepers() { s.sleepThrough(seats - tolerated) }
 
 // sleepThrough keeps mirrors, gateways, a client and, if there is room, an operator away while some seats change hands.

@@ -71,7 +71,8 @@ func (s *script) revise() {
 
 var checkpointInStatus = regexp.MustCompile(`at checkpoint (\d+)`)
 
-// isLongAfterAnEpochsEnd reports whether every shard is rejoin_checkpoints beyond its epoch's number, as it must be for the upgrade.
+// isLongAfterAnEpochsEnd reports whether every shard is at least rejoin_checkpoints beyond the start of its epoch, as
+// it must be for the upgrade.
 func (s *script) isLongAfterAnEpochsEnd() bool {
 	out, _ := s.ark("status").Output()
 	found := checkpointInStatus.FindAllSubmatch(out, -1)

@@ -11,8 +11,9 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// The judge's tests show that it can fail on stories that are made up. A real recording could still be too thin to convict anybody,
-// if the driver left out what the judge goes by. So a real one is falsified too.
+// This file checks that the judge can catch faults in a real recording. The judge's own tests use made-up recordings. A
+// real one could still be too thin to show any fault, if the load left out what the judge goes by. So a real one is
+// falsified too.
 
 // A falsification changes one event of a recording, after which the judge must find a promise broken.
 type falsification struct {

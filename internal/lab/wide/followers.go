@@ -84,8 +84,9 @@ type includer struct {
 	turns         atomic.Int64   // how many lines it has begun to save
 }
 
-// appointAndAsk includes another name, and then asks the gateways for some seconds. Each answer is recorded as one about the included
-// name, so an old answer about either of the two is found out. An answer that overlaps the next line may be of both, and is left out.
+// appointAndAsk makes this name include another, and then asks the gateways about it for some seconds. Each answer is
+// recorded as one about the included name, so a stale answer about either name is found out. An answer that overlaps
+// the next $INCLUDE line may be about both, and is left out.
 func (i *includer) appointAndAsk() {
 	if i.unsaved == nil {
 		_, r := pick([]func() (string, *record.Record){i.hotName, i.hotName, i.warmName})()
@@ -118,7 +119,8 @@ func (i *includer) appointAndAsk() {
 
 var answeredFromTheCopy = regexp.MustCompile(`(?m)^ark_mirror_lookups_answered_total\S* [1-9]`)
 
-// copyOld harms the gateway that holds the ledger. On an old disk and with nobody to ask, it has a whole set of wrong answers at hand.
+// copyOld restarts the gateway that holds a copy of the ledger, on an old disk and with nobody to ask. It then has a
+// whole set of wrong answers at hand.
 func (s *script) copyOld() {
 	n := s.copyHolder
 	_, metrics := fetch(fmt.Sprintf("http://%s:%d/metrics", hostAddr(n.host), n.port+adminPorts), nil)

@@ -21,7 +21,8 @@ import (
 	"github.com/ark-registry/ark/seal"
 )
 
-// A gateway may be paused in mid-request, so its callers wait for longer than any pause. What it then says still counts.
+// gatewayLimit is how long a gateway's callers wait. It is longer than any pause, since a gateway may be paused in
+// mid-request, and what it then says is still judged.
 const gatewayLimit = 30 * time.Second
 
 func newBrowser(source int) *http.Client {

@@ -24,7 +24,8 @@ const (
 	dnsTimeout = 2 * time.Second
 )
 
-// A judge holds a recording against the promises. It checks certificates and owners' signatures with arkcheck's own verifier.
+// A judge checks a recording against the promises. It verifies certificates and owners' signatures with arkcheck's own
+// verifier.
 type judge struct {
 	verdict
 	registry *proof.Registry
@@ -68,8 +69,9 @@ func judgeAll(events []event) verdict {
 	return j.verdict
 }
 
-// forgiveRescues takes out of one name's events what a rescue has listed as given up, and nothing else. A write of such a version
-// is left with no outcome, since its owner may send it again. An answer without a record does not say which version it shows.
+// forgiveRescues removes from one name's events what a rescue has listed as given up, and nothing else. A write of such
+// a version is left with no outcome, since its owner may send it again. An answer without a record does not say which
+// version it shows.
 func (j *judge) forgiveRescues(events []*event) []*event {
 	for _, rescue := range j.windows {
 		first, listed := rescue.GivenUp[events[0].Name]
@@ -166,8 +168,9 @@ func (j *judge) finalHistory(events []*event) *timeline {
 	return h
 }
 
-// savedSince checks that what a second reading adds to a history was saved after the first began, which would otherwise have been stale.
-// A date that lies in the future shows nothing, since wrong clocks have then moved the agreed time.
+// savedSince checks that the versions which a second reading adds to a history were saved after the first reading
+// began. Otherwise the first was stale. A date in the future shows nothing, since wrong clocks have then moved the
+// agreed time.
 func (j *judge) savedSince(h *timeline, first, second *event) {
 	seen := h.newestBefore(first.Start)
 	j.require(nothingIsLost, seen.version <= h.audited, "%v has %d versions, but version %d was shown by %v", first, h.audited, seen.version, seen.event)
@@ -242,8 +245,8 @@ func (j *judge) answer(h *timeline, e *event) {
 	}
 }
 
-// zoneNeverGoesBack holds a transfer against those before it. A zone need not be fresh, but an older one, or an empty one, takes
-// from the secondaries what they had.
+// zoneNeverGoesBack compares a zone transfer with those before it. A zone need not be fresh, but an older one, or an
+// empty one, would take from the secondaries what they had.
 func (j *judge) zoneNeverGoesBack(h *timeline, e *event) {
 	for _, earlier := range h.events {
 		if now, then := h.shown[e], h.shown[earlier]; earlier.Via == viaTransfer && earlier.End <= e.Start && len(now) > 0 && len(then) > 0 && slices.Max(now) < then[0] {
@@ -255,7 +258,7 @@ func (j *judge) zoneNeverGoesBack(h *timeline, e *event) {
 
 var freshnessBy = map[via]promise{viaDNS: freshDNS, viaCopy: freshCopies, viaIncluded: freshInclusions, viaHTTP: freshHTTP, viaRDAP: freshRDAP, viaCLI: trueExitCodes, viaList: trueLists}
 
-// noOlderThan holds an event against the newest version that anybody had been shown by some moment.
+// noOlderThan checks that an event shows no older version than the newest that anybody had been shown by some moment.
 func (j *judge) noOlderThan(p promise, h *timeline, e *event, moment time.Duration) {
 	if shown, least := h.shown[e], h.newestBefore(moment); len(shown) > 0 {
 		newest := shown[len(shown)-1]
@@ -265,7 +268,7 @@ func (j *judge) noOlderThan(p promise, h *timeline, e *event, moment time.Durati
 
 var outcomesBy = map[via]promise{viaHTTP: trueHTTPUpdates, viaCLI: trueExitCodes, viaUpdate: trueDynamicUpdates, viaBulk: bulkJobsResume, viaEPP: trueEPP}
 
-// write holds the outcome of a write against what became of it.
+// write checks the outcome that a write's caller was told against what became of the write.
 func (j *judge) write(h *timeline, e *event) {
 	landed, gateway := h.landed(e), outcomesBy[e.Via]
 	if e.Via == viaHTTP && e.Call == "claims" {
@@ -352,7 +355,8 @@ func (j *judge) duringWindow(h *timeline, e, w *event) {
 	}
 }
 
-// owedAnAnswer is for the time when the operators are well, whatever happens to the mirrors.
+// owedAnAnswer checks that a request was answered, in a window in which the operators were well, whatever happened to
+// the mirrors.
 func (j *judge) owedAnAnswer(e, w *event) {
 	switch {
 	case e.Via == viaHTTP || e.Via == viaRDAP || e.Outcome == unreachable: // These are the mirrors and gateways themselves.
@@ -374,8 +378,9 @@ func (j *judge) duringOutage(e, w *event) {
 	if e.Kind == kindRead {
 		j.require(freshnessNeedsAQuorum, e.End > w.End || e.Outcome != answered, "%v, while %s", e, w.Note)
 	} else if e.Kind == kindStale && e.Via != viaHTTP {
-		// Between a seat's two keys every checkpoint is of a roster that has lost one, which a reader who was handed the change must refuse.
-		// Any other may, if the liars leave too few operators that agree.
+		// While a seat is between two keys, every checkpoint is of a roster that has lost a key. A reader who was
+		// handed the change must refuse those. Any other reader may refuse too, if the liars leave too few operators
+		// that agree.
 		betweenKeys := w.Promise == retiredKeysCountForNothing && e.Outcome == refused && strings.Contains(e.Note, "has left the roster")
 		j.require(staleReadsInOutages, e.Outcome == answered || betweenKeys, "%v, while %s", e, w.Note)
 		if w.Promise == retiredKeysCountForNothing && e.Via != viaTransfer && e.Known >= w.Known && e.End <= w.End {

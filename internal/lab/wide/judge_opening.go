@@ -39,14 +39,15 @@ func (h *timeline) claimsWithin(w *event) (claims []int) {
 	return claims
 }
 
-// blamesARuleInForce is true of every event that blames no rule. A rule begins some seconds before its window, and ends some after it.
+// blamesARuleInForce reports whether the rule of an opening that a refusal blames was in force then. It is true of an
+// event that blames no rule. A rule begins some seconds before its window, and ends some after it.
 func (j *judge) blamesARuleInForce(e *event) bool {
 	return e.Blames == "" || slices.ContainsFunc(j.windows, func(w event) bool {
 		return w.Kind == e.Blames && e.End > w.Start-prompt && e.Start < w.End+prompt
 	})
 }
 
-// underOpening holds one name against the rules of an opening that were in force during a window.
+// underOpening checks one name against the rules of an opening that were in force during a window.
 func (j *judge) underOpening(h *timeline, w *event) {
 	during := func(e *event) bool { return e.Start >= w.Start && e.Start <= w.End }
 	switch w.Kind {
@@ -73,8 +74,8 @@ func (j *judge) underOpening(h *timeline, w *event) {
 	}
 }
 
-// lostByLot is for a claim that was made in good time for the draw that it lost. If it outranks the winner, that draw has left it out.
-// A loser who is shown a checkpoint has no lot to go by.
+// lostByLot checks a claim that lost a draw for which it was made in good time. If it outranks the winner, that draw
+// has wrongly left it out. A loser who is shown only a checkpoint has no lot to check by.
 func (j *judge) lostByLot(h *timeline, e *event) {
 	var winner cert.Certified
 	loser := h.offerOf(e)
@@ -86,7 +87,7 @@ func (j *judge) lostByLot(h *timeline, e *event) {
 	}
 }
 
-// rank follows docs/protocol.md, and not the registry's code.
+// rank computes a claim's rank in a draw. It follows docs/protocol.md, and does not use the registry's code.
 func rank(lot cert.Lot, claim *record.Record) []byte {
 	digest := claim.AsSigned().Digest()
 	sum := sha256.Sum256(slices.Concat([]byte("ark/rank\x00"), binary.BigEndian.AppendUint64(nil, uint64(lot)), digest[:]))
@@ -98,7 +99,8 @@ func (j *judge) closeOpenings() {
 	for _, p := range slices.SortedFunc(maps.Keys(j.spent), func(a, b purse) int { return strings.Compare(a.whose, b.whose) }) {
 		j.require(allowancesHold, j.spent[p] <= p.most, "%d claims were saved %s, where the allowance was %d", j.spent[p], p.whose, p.most)
 	}
-	// A registry that held no draws would decide each name at once, and so leave no claim in good time for one.
+	// Check that some claim was judged by a lot. A registry that held no draws would decide each name at once, and so
+	// would pass with none.
 	if slices.ContainsFunc(j.windows, func(w event) bool { return w.Kind == kindDrawing }) {
 		j.require(drawsAreByLot, j.checked[drawsAreByLot] > 0, "no loser has waited for a draw and been shown its lot")
 	}

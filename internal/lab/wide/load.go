@@ -24,7 +24,7 @@ const (
 	maxPending  = 4000
 )
 
-// A load is the owners and readers. They share their keys, and fight over their names.
+// A load is the owners and readers of a run. They share their keys, and fight over their names.
 type load struct {
 	*cluster
 	ctx     context.Context
@@ -104,7 +104,7 @@ func (l *load) rememberChanges(name string) {
 	l.changes.Store(&changes)
 }
 
-// someone is mostly a client that lives long, and sometimes a new one.
+// someone calls do with a client, which is mostly a long-lived one, and sometimes a new one.
 func (l *load) someone(do func(*caller)) {
 	if intN(25) > 0 {
 		do(pick(l.clients))
@@ -147,8 +147,8 @@ func (l *load) run(stop <-chan struct{}) {
 	}
 }
 
-// timeEmptyCall notes how late a call is that only waits for its deadline, and then for a timer, as a client's does that gets no answer. That
-// excuses no late call, but shows whether the client or the machine is to blame.
+// timeEmptyCall measures how late a call is that only waits for its deadline and then for a timer, as a client's does
+// that gets no answer. That excuses no late call, but shows whether the client or the machine is to blame.
 func (l *load) timeEmptyCall() {
 	const limit, patience = time.Second, 500 * time.Millisecond
 	began := time.Now()
@@ -232,7 +232,7 @@ func (l *load) race(name string, prev *record.Record, rivals int) {
 	racers.Wait()
 }
 
-// patience is sometimes next to none.
+// patience returns a random time limit for a call, which is sometimes next to nothing.
 func patience() time.Duration {
 	if intN(12) == 0 {
 		return time.Duration(1+intN(60)) * time.Millisecond
@@ -338,7 +338,7 @@ func (l *load) cheat(prev *record.Record) {
 	}
 }
 
-// insist sends a record, and once more if the outcome is unknown.
+// insist sends a record, and sends it once more if the outcome is unknown.
 func (l *load) insist(c *caller, why string, prev, r *record.Record) {
 	if l.save(c, why, prev, r, patience()) == unknown {
 		l.save(pick(l.clients), why, prev, r, writeLimit)
@@ -349,7 +349,8 @@ func (l *load) save(c *caller, why string, prev, r *record.Record, limit time.Du
 	return l.write(c, event{Call: "SaveAfter", Note: why, Name: r.Name, Sent: r.Bytes()}, limit, func(ctx context.Context) (*client.Outcome, error) { return c.SaveAfter(ctx, prev, r) })
 }
 
-// write records one call. Its clock starts before the call and stops after it, which can only excuse the registry.
+// write records one call. Its clock starts before the call and stops after it, so any error in the times can only
+// favour the registry.
 func (l *load) write(c *caller, e event, limit time.Duration, call func(context.Context) (*client.Outcome, error)) outcome {
 	ctx, cancel := context.WithTimeout(l.ctx, limit)
 	defer cancel()
@@ -369,7 +370,8 @@ func (l *load) write(c *caller, e event, limit time.Duration, call func(context.
 	return e.Outcome
 }
 
-// readAtOnce is when a stale answer is likeliest. A secret name is shown to nobody before it has an owner.
+// readAtOnce reads a name just after it was written, when a stale answer is likeliest. A secret name is shown to nobody
+// before it has an owner.
 func (l *load) readAtOnce(name string) {
 	if l.names.IsClaimed(name) {
 		l.pending.Go(func() { l.anyRead(name) })
@@ -445,7 +447,8 @@ func (l *load) token() string { return fmt.Sprint("token-", l.serial.Add(1)) }
 func lineOf(token string) string { return fmt.Sprintf("@ 3600 TXT %q", token) }
 func dataOf(token string) []byte { return []byte(lineOf(token) + "\n") }
 
-// abandon leaves alone the names of which a rescue has given up a version, since what we know of them may be what was given up.
+// abandon stops using the names of which a rescue has given up a version, since the load's own knowledge of them may be
+// what was given up.
 func (l *load) abandon(names map[string]uint64) {
 	for name := range names {
 		l.names.Abandon(name)

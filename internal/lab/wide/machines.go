@@ -13,10 +13,11 @@ import (
 	"github.com/ark-registry/ark/internal/child"
 )
 
-// A machine is what an operator's administrator knows, and its process cannot. The check vouches only where a truthful person would,
-// and only after a boot, so an operator that asks for a person after a mere restart is not helped, and fails the run.
+// A machine is what an operator's administrator knows about its hardware, and its process cannot. The check vouches
+// only where a truthful person would, and only after a boot. So an operator that asks for a person after a mere restart
+// gets no help, and fails the run.
 type machine struct {
-	sync.Mutex      // held while the administrator vouches, so that the word cannot reach a disk that is put back meanwhile
+	sync.Mutex      // held while the administrator vouches, so that the vouch cannot reach a disk that is restored meanwhile
 	booted     bool // its memory has been lost since its operator was last proven
 	rolledBack bool // and so have some of its disk's writes
 }
@@ -57,7 +58,7 @@ func (c *cluster) doubt(nodes ...*node) {
 	}
 }
 
-// attend is an operator's administrator, from the start of a process until it is proven or life ends.
+// attend acts as an operator's administrator, from the start of a process until it is proven or life ends.
 func (c *cluster) attend(life context.Context, n *node, p *child.Process, vouch []string) {
 	for proven := false; !proven && life.Err() == nil; time.Sleep(100 * time.Millisecond) {
 		var said string

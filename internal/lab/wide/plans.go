@@ -141,13 +141,12 @@ func parse(args []string) (o options, recordings []string, err error) {
 	flags.IntVar(&o.histories, "histories", 1, "whole histories that are read in each second")
 	flags.IntVar(&o.rushRate, "rush", 600, "claims a second in the episodes that have a rush")
 	flags.Float64Var(&o.lanes, "lanes", 1, "multiplies the rates of the lanes")
-	// --lab makes a kill as harsh as a power cut, and --wan adds a world's delays. They are off because the operators are then not the
-	// program that is shipped. Give them after a change to what is synced, or to a timer. No gain was measured, and no journal entry
-	// discusses them.
+	// --lab makes a kill as harsh as a power cut, and --wan adds a world's delays. They are off by default because the
+	// operators are then not the program that is shipped. Give them after a change to what is synced, or to a timer.
 	flags.BoolVar(&o.lab, "lab", false, "run the honest operators with arklab, so that a kill drops what they had not synced")
 	flags.StringVar(&o.wan, "wan", "", "with --lab, delay the operators' links by the round trips in this `file`")
-	// --followers is off so that a plan's load stays what its earlier runs had. Give it to any plan but "upgrade" after a change to these
-	// ways of reading. It has no gain to measure; journal/check-of-the-opening.md has such runs.
+	// --followers is off by default, so that a plan's load stays comparable with its earlier runs. Give it to any plan
+	// but "upgrade" after a change to these ways of reading. journal/check-of-the-opening.md has such runs.
 	flags.BoolVar(&o.followers, "followers", false, "add private lookups, feeds of changes, included names and a DNS gateway that holds the ledger")
 	// --bills is off because rationing changes how claims travel. Give it to any plan but "upgrade" after a change to the bills or to the rescue.
 	flags.BoolVar(&o.bills, "bills", false, "ration claims from the start, add a sponsor, and compare the bills with the ledger at the end")
@@ -165,9 +164,9 @@ func parse(args []string) (o options, recordings []string, err error) {
 	// --falsify shows that the judge can fail. It is off because it judges the recording again for each falsehood, and the plan "readers"
 	// does so anyway. Give it after a change to the judge.
 	flags.BoolVar(&o.falsify, "falsify", false, "also falsify the recording in many ways, and demand that the judge catches each")
-	// --unhurried keeps a busy machine from failing a run. It is off because it also hides a registry that has become slow. Give it only
-	// where the cores are shared, and never for a run that is to show that those promises hold. No gain was measured;
-	// journal/changed-tests.md records which limit it lifts.
+	// --unhurried keeps a busy machine from failing a run. It is off by default because it also hides a registry that
+	// has become slow. Give it only where the cores are shared, and never for a run that is to show that those promises
+	// hold. journal/changed-tests.md records which limit it lifts.
 	flags.BoolVar(&o.unhurried, "unhurried", false, "do not fail for the promises that allow only seconds, as on a machine that is busy")
 	flags.Usage = func() { fmt.Fprint(os.Stderr, usage, "\n"); flags.PrintDefaults() }
 	if err := flags.Parse(args); err != nil {

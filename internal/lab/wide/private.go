@@ -46,8 +46,9 @@ func (e *event) endWith(err error) {
 	}
 }
 
-// askOverheard has a new client ask privately about a name that nobody has claimed, and searches all that it tells any server. An ordinary
-// lookup follows, which must be overheard, or the search would prove nothing.
+// askOverheard has a new client ask privately about a name that nobody has claimed, and searches all that it sends to
+// any server for that name's hash. An ordinary lookup follows, in which the hash must be found, or the search would
+// prove nothing.
 func (l *load) askOverheard() {
 	t := &tap{load: l, tcp: dialFrom(l.newSource())}
 	c, name := l.dialThrough(viaNew, nil, t.dial), l.names.Use(users.SecretName())

@@ -5,7 +5,8 @@ import "fmt"
 // A promise is known by its number in cmd/arkcheck/promises.md.
 type promise int
 
-// These are the promises that a run can find broken. The document says how the others follow from them, or what else checks them.
+// These are the promises that a run can find broken. cmd/arkcheck/promises.md says how the others follow from them, or
+// what else checks them.
 const (
 	certifiedOutcomes          promise = 1
 	nothingIsLost              promise = 3

@@ -80,7 +80,7 @@ const (
 	kindCheck  kind = "check" // what only the driver can see, with its verdict
 	kindEnd    kind = "end"   // the last event of a recording that is whole
 
-	// These are windows: something was so from the event's start to its end.
+	// These kinds of event are windows: some condition held from the event's start to its end.
 	kindOutage   kind = "outage"    // fewer than 9 keys are at work
 	kindParted   kind = "parted"    // no 9 operators reach each other, though a mirror may reach all
 	kindServed   kind = "served"    // the operators are all well
@@ -92,7 +92,7 @@ const (
 	kindRationed kind = "rationed"  // each seat has an allowance
 )
 
-// A via is a way to the registry.
+// A via is a way to reach the registry, such as the Go client, HTTP or DNS.
 type via string
 
 const (

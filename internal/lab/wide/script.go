@@ -225,14 +225,15 @@ func (s *script) recover() bool {
 	return ok
 }
 
-// window records that what was last done held for as long as hold took.
+// window runs hold, and records that the latest fault lasted for that time.
 func (s *script) window(e event, hold func()) {
 	e.Start, e.Note = s.rec.Now(), s.latest
 	hold()
 	s.rec.add(e)
 }
 
-// served holds a fault that leaves the operators alone, so every request is owed an answer.
+// served keeps a fault going for a time, and records that every request is owed an answer meanwhile. It is for faults
+// that leave the operators alone.
 func (s *script) served(note string, d time.Duration) {
 	s.note("%s", note)
 	s.window(event{Kind: kindServed}, func() { s.sleep(d) })

@@ -140,7 +140,8 @@ func (h *timeline) candidates(e *event) (versions []int) {
 	return versions
 }
 
-// includedToken returns what a line that names one version includes while another is the newest. A release ends the line for good.
+// includedToken returns the token of the data that an $INCLUDE line brings in, if the line names the version named
+// while newest is the newest. A release in between ends the line for good.
 func (h *timeline) includedToken(named, newest int) string {
 	if named > newest || slices.ContainsFunc(h.versions[named:newest+1], version.unowned) {
 		return ""
