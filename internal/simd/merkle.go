@@ -63,8 +63,13 @@ func (h *Hasher) Trees(lists [][]record.Digest) []merkle.Tree {
 	return trees
 }
 
-// TreeSize bounds the digests in a tree of so many leaves.
-func TreeSize(leaves int) int { return 2*leaves + bits.Len(uint(leaves)) }
+// TreeSize counts the digests in a tree of so many leaves.
+func TreeSize(leaves int) int {
+	if leaves <= 1 {
+		return leaves
+	}
+	return leaves + TreeSize((leaves+1)/2)
+}
 
 // parents is merkle.AppendParents, by the end of Flush. The level above may begin where this one does.
 func (h *Hasher) parents(above, level []record.Digest) {

@@ -67,7 +67,7 @@ type item struct {
 	carriers []lanes.Item  // the newest bundle of each seat that has it
 	asked    time.Duration // when a client first brought it, or its repair was first overdue
 
-	envelope  *seal.Hashed // One of these two is set once a client has brought it, or it is to be repaired.
+	envelope  *seal.Hashed // One of these two is set once a client has brought it, or it is to be repaired. A settled claim that nobody waits for has neither.
 	update    *record.Record
 	tickets   []*ticket
 	repair    bool

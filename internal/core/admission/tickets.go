@@ -61,6 +61,10 @@ func (ac *Controller) close(t *ticket) {
 		ac.wake(it)
 		it.tickets = without(it.tickets, t, func(t *ticket) *int { return &t.inItem })
 		ac.leaveQueue(t)
+		// The item lasts as long as its bundle, which is seconds longer. Up to five seats would each keep the envelope and its hashes for nothing.
+		if it.settled && len(it.tickets) == 0 {
+			it.envelope = nil
+		}
 		ac.discard(it)
 	}
 }
