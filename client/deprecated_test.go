@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -214,9 +213,7 @@ func TestReclaimTakesNoReleaseOnTheWordOfRetiredKeys(t *testing.T) {
 			case *wire.Submit:
 				silent.Store(true)
 			case *wire.Ask:
-				if i := slices.Index(m.Ask.Names, record.HashName("b.ark")); i >= 0 && !silent.Load() {
-					reply := g.answer(m.ID, &m.Ask)
-					reply.Answer.Items[i].Record, reply.Answer.Items[i].Certificate = release, g.certify(release).Certificate
+				if reply := g.showing(release, m); reply != nil && !silent.Load() {
 					shown.Store(true)
 					conn.Send(reply)
 					return true

@@ -192,6 +192,17 @@ func TestAClaimIsNotSettledByACertificateThatTurnsOutToBeForged(t *testing.T) {
 	})
 }
 
+// showing returns an answer in which a record is its name's newest, or nil if that name is not asked for.
+func (g *ghosts) showing(r *record.Record, m *wire.Ask) *wire.Answer {
+	i := slices.Index(m.Ask.Names, r.Slot().Name)
+	if i < 0 {
+		return nil
+	}
+	reply := g.answer(m.ID, &m.Ask)
+	reply.Answer.Items[i].Record, reply.Answer.Items[i].Certificate = r, g.certify(r).Certificate
+	return reply
+}
+
 // Alice has released a name, claimed it again, and given it away. The ghosts show the release as its newest version, and fall silent.
 // The honest operators then answer her claim with the certificate that it had long ago.
 func TestAReleaseThatRetiredKeysShowedDoesNotMakeAnOldClaimANewOne(t *testing.T) {
@@ -212,9 +223,7 @@ func TestAReleaseThatRetiredKeysShowedDoesNotMakeAnOldClaimANewOne(t *testing.T)
 					conn.Send(&wire.Outcome{Slot: first.Slot(), Certified: g.certify(first)})
 				}
 			case *wire.Ask:
-				if i := slices.Index(m.Ask.Names, record.HashName("b.ark")); i >= 0 && !silent.Load() {
-					reply := g.answer(m.ID, &m.Ask)
-					reply.Answer.Items[i].Record, reply.Answer.Items[i].Certificate = release, g.certify(release).Certificate
+				if reply := g.showing(release, m); reply != nil && !silent.Load() {
 					shown.Store(true)
 					conn.Send(reply)
 					return true

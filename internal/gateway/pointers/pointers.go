@@ -41,15 +41,6 @@ var (
 	errMalformed = errors.New("the message is malformed")
 )
 
-// Unpack is m.Unpack for a message from a stranger. If it refuses the message, it still fills in the header.
-func Unpack(m *dns.Msg, packet []byte) error {
-	if err := check(packet); err != nil {
-		m.Unpack(headerOf(packet))
-		return err
-	}
-	return m.Unpack(packet)
-}
-
 // StrictGuard is the DecorateReader of a dns.Server. Of a message that is not safe to unpack, or that the library cannot read, it passes on
 // the header alone, so the handler gets a request with no question. The library would answer the latter by itself, and as if it had been
 // a query. The price is that each message is unpacked twice. If a record is at fault, the request has an empty answer of its type.

@@ -113,8 +113,9 @@ func bombs() map[string][]byte {
 func TestABombIsRefusedAndOnlyItsHeaderIsRead(t *testing.T) {
 	for what, packet := range bombs() {
 		var m dns.Msg
-		if err := Unpack(&m, packet); err == nil || m.Id != 1 || textOf(&m) > 0 {
-			t.Errorf("%s: got id %d, %d bytes of names and the error %v", what, m.Id, textOf(&m), err)
+		passed := guard{}.safePartOf(packet)
+		if m.Unpack(passed); check(packet) == nil || len(passed) != headerSize || m.Id != 1 || textOf(&m) > 0 {
+			t.Errorf("%s: %d bytes are passed on, with id %d and %d bytes of names", what, len(passed), m.Id, textOf(&m))
 		}
 		if allocations := testing.AllocsPerRun(10, func() { check(packet) }); allocations > 0 {
 			t.Errorf("%s: measuring it takes %v allocations", what, allocations)
@@ -153,8 +154,8 @@ func honestMessages(t testing.TB) map[string][]byte {
 
 func TestHonestMessagesPassHoweverWellTheyCompress(t *testing.T) {
 	for what, packet := range honestMessages(t) {
-		if err := Unpack(new(dns.Msg), packet); err != nil {
-			t.Errorf("%s: %v", what, err)
+		if passed := (guard{}).safePartOf(packet); !bytes.Equal(passed, packet) {
+			t.Errorf("%s: %d bytes of %d are passed on, and the check says %v", what, len(passed), len(packet), check(packet))
 		}
 	}
 }

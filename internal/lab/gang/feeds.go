@@ -52,6 +52,11 @@ func wail(p *player) { p.sendHeartbeatsAs(true) }
 
 // sendHeartbeatsAs has the seat say whether it is hindered, and that every peer's link is jammed.
 func (p *player) sendHeartbeatsAs(hindered bool) {
+	p.falsifyHeartbeats(func(h *wire.Heartbeat) { h.Hindered, h.Jammed = hindered, p.others() })
+}
+
+// falsifyHeartbeats has the seat send all but its fellows an altered copy of each heartbeat.
+func (p *player) falsifyHeartbeats(alter func(*wire.Heartbeat)) {
 	p.Learn(liar.Trick{Out: func(c *liar.Conn, m wire.Message) wire.Message {
 		heartbeat, ok := m.(*wire.Heartbeat)
 		if !ok || c.Fellow() {
@@ -59,7 +64,7 @@ func (p *player) sendHeartbeatsAs(hindered bool) {
 		}
 		p.lies.Add(1)
 		posed := *heartbeat
-		posed.Hindered, posed.Jammed = hindered, p.others()
+		alter(&posed)
 		return &posed
 	}})
 }

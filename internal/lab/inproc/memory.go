@@ -1,7 +1,6 @@
 package inproc
 
 import (
-	"sync"
 	"sync/atomic"
 
 	"github.com/ark-registry/ark/cert"
@@ -56,14 +55,4 @@ func (c *Cluster) Vouch(seats ...int) {
 			c.noteOf(fs).intact.Store(true)
 		}
 	}
-}
-
-// StepDown stops an operator in order, as a signal does.
-func (c *Cluster) StepDown(seat int) {
-	var shards sync.WaitGroup
-	for _, o := range c.running[seat] {
-		shards.Go(o.StepDown)
-	}
-	shards.Wait()
-	c.Stop(seat)
 }

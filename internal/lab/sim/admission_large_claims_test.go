@@ -17,6 +17,24 @@ func besiegeNarrowWindows(t *testing.T, mob mobster, size int, script func(w *wo
 	besiegeAdmission(t, withNarrowWindows(usual(4, setOf(3))), mob, size, script)
 }
 
+// mobWithJunk has each of a mob's sources keep bringing every seat spoilt envelopes of some size.
+func (w *world) mobWithJunk(mob mobster, size int) {
+	junk := w.spoil(w.seal(w.forge("junk.ark", nil)), w.size.All())
+	junk = append(junk, make([]byte, size-len(junk))...)
+	var bring func(m *machine, source mobster)
+	bring = func(m *machine, source mobster) {
+		e := slices.Clone(junk)
+		binary.LittleEndian.PutUint64(e[len(e)-8:], w.Uint64())
+		m.turn(0, func() { m.node.Submit(source, []seal.Envelope{e}, nil) })
+		w.after(100*ms+w.upTo(200*ms), func() { bring(m, source) })
+	}
+	for _, m := range w.serving() {
+		for source := range mob {
+			bring(m, source)
+		}
+	}
+}
+
 func besiegeAdmission(t *testing.T, s setting, mob mobster, size int, script func(w *world)) {
 	s.segment = 0
 	s.rules.ClaimBytes /= 4
@@ -24,20 +42,7 @@ func besiegeAdmission(t *testing.T, s setting, mob mobster, size int, script fun
 		w.adversary.silence()
 		w.await(w.absent)
 		w.putFarAway(2)
-		junk := w.spoil(w.seal(w.forge("junk.ark", nil)), w.size.All())
-		junk = append(junk, make([]byte, size-len(junk))...)
-		var pester func(m *machine, source mobster)
-		pester = func(m *machine, source mobster) {
-			e := slices.Clone(junk)
-			binary.LittleEndian.PutUint64(e[len(e)-8:], w.Uint64())
-			m.turn(0, func() { m.node.Submit(source, []seal.Envelope{e}, nil) })
-			w.after(100*ms+w.upTo(200*ms), func() { pester(m, source) })
-		}
-		for _, m := range w.serving() {
-			for source := range mob {
-				pester(m, source)
-			}
-		}
+		w.mobWithJunk(mob, size)
 		w.pass(20 * time.Second)
 		script(w)
 	})

@@ -1,8 +1,6 @@
 package sim
 
 import (
-	"encoding/binary"
-	"slices"
 	"testing"
 	"time"
 
@@ -33,20 +31,7 @@ func TestAttackByAMobOnNarrowWindows(t *testing.T) {
 		w.adversary.silence()
 		w.await(w.absent)
 		w.putFarAway(8)
-		junk := w.spoil(w.seal(w.forge("junk.ark", nil)), w.size.All())
-		junk = append(junk, make([]byte, seal.MaxEnvelope-len(junk))...)
-		var pester func(m *machine, source mobster)
-		pester = func(m *machine, source mobster) {
-			e := slices.Clone(junk)
-			binary.LittleEndian.PutUint64(e[len(e)-8:], w.Uint64())
-			m.turn(0, func() { m.node.Submit(source, []seal.Envelope{e}, nil) })
-			w.after(100*ms+w.upTo(200*ms), func() { pester(m, source) })
-		}
-		for _, m := range w.serving() {
-			for source := range mobster(64) {
-				pester(m, source)
-			}
-		}
+		w.mobWithJunk(64, seal.MaxEnvelope)
 		w.pass(20 * time.Second)
 		for range 20 {
 			w.insistAt(w.sign(w.coin(0), nil), w.honest())

@@ -39,15 +39,20 @@ func hoard(w *world) *wire.Snapshot {
 	return bait
 }
 
-// One honest operator is down for five seconds.
+// leaveBehind returns an honest operator that is down, and has missed five seconds of writes.
+func leaveBehind(w *world) *machine {
+	w.await(w.absent)
+	victim, stop := w.at(1), keepWriting(w)
+	victim.crash(time.Hour)
+	w.pass(5 * time.Second)
+	stop()
+	w.await(w.unanswered)
+	return victim
+}
+
 func TestAttackByBaitingAnOperatorThatReturns(t *testing.T) {
 	play(t, usual(13, followers), func(w *world) {
-		w.await(w.absent)
-		victim, stop := w.at(1), keepWriting(w)
-		victim.crash(time.Hour)
-		w.pass(5 * time.Second)
-		stop()
-		w.await(w.unanswered)
+		victim := leaveBehind(w)
 		dangle(w, setOf(victim.seat), hoard(w))
 		victim.crash(0)
 		w.inTime(20*time.Second, "a claim", func() { w.mustWin(w.insist(w.sign("a.ark", nil))) })
@@ -131,12 +136,7 @@ func TestAnOperatorKeepsItsSessionUntilItHasThePages(t *testing.T) {
 // is of no use to them until then. That operator must get the checkpoint before the bait, which they do have.
 func TestAttackByBaitingAnOperatorWhosePeersCannotLand(t *testing.T) {
 	play(t, usual(13, followers), func(w *world) {
-		w.await(w.absent)
-		victim, stop := w.at(1), keepWriting(w)
-		victim.crash(time.Hour)
-		w.pass(5 * time.Second)
-		stop()
-		w.await(w.unanswered)
+		victim := leaveBehind(w)
 		bait := hoard(w)
 		w.drop(func(_, _ *machine, m wire.Message) bool {
 			return is[*wire.Batch](m) && victim.status().State != wire.Live

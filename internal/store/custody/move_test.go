@@ -49,11 +49,7 @@ func TestNoMoveExcusesASnapshotThatLacksAFrame(t *testing.T) {
 	for _, steps := range []string{"out A", "out B", "out A, in B", "out A, in B, out B", "out A, copy, in B, out B"} {
 		t.Run(steps, func(t *testing.T) {
 			m := newMachine(t)
-			m.start()
-			m.write(2)
-			old := m.backUp(m.Data)
-			m.write(1)
-			m.stop()
+			old := m.outrunABackup()
 			m.move(steps)
 			m.rewind(m.Data, old)
 			m.move("in A")

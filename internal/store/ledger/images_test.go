@@ -109,8 +109,8 @@ func (m *imaged) uses() map[string]func(*ledger.Ledger) bool {
 		"Prepare": func(l *ledger.Ledger) bool { return sure(l.Prepare(update)).Checkpoint == near.Checkpoint },
 		"a step":  func(l *ledger.Ledger) bool { return ledgertest.Copy(l, ahead, near) == nil },
 		"strides": func(l *ledger.Ledger) bool { return ledgertest.Copy(l, ahead, ahead.Checkpoint()) == nil },
-		"Records": func(l *ledger.Ledger) bool {
-			_, records, err := l.Records([]record.NameHash{name, {}})
+		"Entries": func(l *ledger.Ledger) bool {
+			_, _, records, err := l.Entries([]record.NameHash{name, {}}, func(int, record.Digest) bool { return true })
 			return err == nil && records[0].Digest() == r.Digest() && records[1] == nil
 		},
 		"Prove": func(l *ledger.Ledger) bool {

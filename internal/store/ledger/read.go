@@ -95,12 +95,6 @@ func (l *Ledger) Prove(names []record.NameHash) (*cert.CertifiedCheckpoint, []ce
 	return k, items, nil
 }
 
-// Records is Prove without the paths, so it hashes nothing in the tree. A name that has no record gets nil.
-func (l *Ledger) Records(names []record.NameHash) (*cert.CertifiedCheckpoint, []*record.Record, error) {
-	k, _, records, err := l.Entries(names, func(int, record.Digest) bool { return true })
-	return k, records, err
-}
-
 // Entries returns the names' entries at the newest checkpoint, and those of their records that are wanted. It reads no others. An entry
 // is zero for a name that has no record.
 func (l *Ledger) Entries(
