@@ -22,8 +22,10 @@ Those figures are of 95d457b7. [One schedule of hedges and a fair queue](../one-
 
 **[A backlog now waits at the desks](../a-backlog-waits.md)**, so that cause is gone. Where an honest operator lacks cores, the registry carries less than the landrush, and the backlog grows until it is refused.
 
-**The test.** `TestRushBesideLiarsWhoFillTheRoad` is expected to fail. It shows only the full road: beside a mob as large as the landrush, 57% of the honest claims have no answer.
+**The test.** `TestRushBesideLiarsWhoFillTheSharedRate` is expected to fail. It shows only the full road: beside a mob as large as the landrush, 57% of the honest claims have no answer.
 No queue can pass it. Its 13 honest clients each ask for nearly four times what one of the mob's 64 addresses does, and the simulator has no front to fine the mob for its forgeries.
+
+`TestRushBesideAStarvedOperatorThatLiarsShun` is expected to fail too, and shows the starved operator. Beside silent liars the simulator saves 19,300 claims a second with it. Beside liars who give prompt receipts and shun it, the brake keeps shutting and 9,800 are saved, where the test demands 15,000. Each ran once.
 
 **[A fine for each claim that opens to a forgery](../../experiments/progress/determined-liars.patch)** made that 65%. Honest seats bundle the mob's forgeries too, and cannot tell them from true claims.
 
