@@ -131,3 +131,21 @@ func TestRetiredKeysAndLiarsCannotThawARival(t *testing.T) {
 		t.Error("a certificate with eight seated signers is refused")
 	}
 }
+
+// The notary's seed is public, so anyone can sign the version after a marker. A stranger who owned one could have its records served.
+func TestNobodyCanTakeAMarkerByItsPublicSeed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := inproc.StartSimulated(t, inproc.Options{})
+		claimAll(t, c.Client(), "before")
+		c.Rescue(0, 1, 2, 3)
+		stranger := c.Client()
+		claimAll(t, stranger, "after")
+		stamp := must(frozen.Rescue{Version: 2, Shards: 1}.Marker(c.Genesis.ID(), frozen.Stamp))
+		taken := stamp.Next()
+		taken.Owner = record.Sole(record.GenerateKey().Public())
+		notary := record.KeyFromSeed(sha256.Sum256([]byte("ark/marker")))
+		if _, err := stranger.Save(t.Context(), must(taken.Sign(c.Genesis.ID(), stamp, notary))); !errors.Is(err, wire.Frozen.Err()) {
+			t.Error("saving a stranger's version of the rescue's stamp:", err)
+		}
+	})
+}
