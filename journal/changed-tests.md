@@ -1391,6 +1391,28 @@ Of 77 names, 47 were only renamed, all in 2e80e5df, which changed no number or c
 | The wide check lets a write of unknown outcome land during its audit | As strict, but for a stale history that lacks a write which is under a second old and which no client has seen |
 | New arguments, moved helpers and added assertions in other commits | The same tests, or stricter |
 
+### Tests of 95d457b7 that had gone before those commits
+
+Another 160 or so names went with the rewrites of rescues, `ark renew`, bills, rejoins and request ids. A model compared their names with today's tests and with the pages of the bugs that they had guarded, and read eight whose subject seemed to have outlived its mechanism. It did not read the rest. Two of the eight had no successor. Both pass on today's code, so they hid nothing.
+
+| Test | Verdict |
+|---|---|
+| `TestNobodyCanTakeAMarkerByItsPublicSeed` | Its guard had stayed, and no test of markers or frozen slots failed without it. It is back on a running registry, where it fails without the guard |
+| `TestClaimsThatWaitForADrawDoNotKeepAnUpdateFromBeingHedged` | The rule that it tested is gone, but the promise is not. It is back as a test of the whole client |
+
+### The flood of valid claims
+
+`TestValidClaims` failed once at 263 MiB, where it allows 261. With `GOMAXPROCS=32` on three cores it failed in 4 runs of 22. The test is unchanged.
+
+| What held the memory, in a run of 268 MiB | MB | Now |
+|---|--:|---|
+| Clients' envelopes and their trees of hashes, at each of the three seats that they were handed to | 61 | 35. A seat lets go of them once the claim is settled and answered, unless it has bundled them |
+| The lab's disks, which are in memory | 62 | The same |
+| Peers' bundles | 25 | The same |
+| Opened records, and the indexes of items, endorsements and names | most of the rest | The same |
+
+With that cure it passed in 48 runs of 48, on cores that were shared. The median was about 200 MiB, and the highest 257. The readings vary with how many seats bundle the same claim, which rests on timing, so the test can still not be proved to pass.
+
 ## A second reader of the restored tests and of the audit's second reading
 
 A model that had written none of 2de3ea97, ce76a07b, cb469287 and cf4cf6b3 compared each test with the one that had been removed, and planted faults in the code under test. Hardware: 2 of 32 shared vCPUs.
