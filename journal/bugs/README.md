@@ -784,5 +784,6 @@ These came of [an attack on its new rules](../attack-on-restarts-and-the-race.md
 | [lanes-full-of-small-bundles](lanes-full-of-small-bundles.md) | An operator that had paused never caught up with a busy seat's updates |
 | [feigned-standstill](feigned-standstill.md) | Beside a slow link, liars can have an honest leader deposed |
 | [old-vouch-in-a-spares-life](old-vouch-in-a-spares-life.md) | An old vouch, or a shared boot, let an operator vote in a spare's life |
+| [check-ignores-the-archive](check-ignores-the-archive.md) | `ark operator check` called a configuration good whose archive would stop the start |
 | [statement-keeps-a-lost-sheet](statement-keeps-a-lost-sheet.md) | An operator that stayed out of a rescue billed claims that the rescue had lost |
 | [two-processes-in-one-life](two-processes-in-one-life.md) | A new directory took up the life of a spare with the same key |

@@ -141,6 +141,11 @@ func (s *OperatorSetup) describeData() (string, error) {
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return "", err
 	}
+	if s.Archive == "" && ledger.UsesArchive(names) {
+		return "", errArchiveNotNamed
+	} else if err := s.checkArchive(); err != nil {
+		return "", err
+	}
 	if err := members.RecallRosters(disk.ReadOnly(s.Paths().Guard), data, v); err != nil {
 		return "", s.ExplainCustody(err)
 	}

@@ -319,7 +319,7 @@ func (a *App) runOperator(ctx context.Context, setup *OperatorSetup) error {
 			IsTrueEnd: func(end record.Digest) bool { return end == setup.trueEnd },
 		})
 		if errors.Is(err, ledger.ErrArchived) {
-			return exit.Errorf(exit.Usage, "%w. Set \"archive\" to that directory, or to an empty one if it is lost", err)
+			return errArchiveNotNamed
 		} else if err != nil {
 			return err
 		}

@@ -18,6 +18,9 @@ const archivedFile = "ledger-archived"
 // ErrArchived means that a ledger was opened without the directory that has its old segments.
 var ErrArchived = errors.New("the ledger's old segments are in an archive, which has not been named")
 
+// UsesArchive reports whether the ledger in a directory with these files has an archive in use.
+func UsesArchive(names []string) bool { return slices.Contains(names, archivedFile) }
+
 // An archive is a directory together with a second one, which holds files of pages that no vote needs.
 type archive struct {
 	disk.FS
@@ -36,7 +39,7 @@ func WithArchive(near, far disk.FS) (disk.FS, error) {
 	}
 	a := &archive{FS: near, far: far, isFar: map[string]bool{}}
 	names, err := near.List()
-	if a.inUse = slices.Contains(names, archivedFile); err != nil || !a.inUse {
+	if a.inUse = UsesArchive(names); err != nil || !a.inUse {
 		return a, err
 	}
 	farNames, err := far.List()

@@ -263,7 +263,7 @@ func (l *Ledger) openPages(k *cert.CertifiedCheckpoint) (*cert.CertifiedCheckpoi
 	if err != nil {
 		return nil, err
 	}
-	if l.tended && slices.Contains(names, archivedFile) {
+	if l.tended && UsesArchive(names) {
 		return nil, ErrArchived
 	}
 	tables := &keeper{log: l.images.Log, halt: l.halt}

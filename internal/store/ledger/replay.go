@@ -34,7 +34,7 @@ func Replay(fs disk.FS, v *cert.Verifier, k *cert.CertifiedCheckpoint, visit fun
 	case floorIn(names) > 0:
 		return fmt.Errorf("%w, and lacks its first %d pages", ErrNoHistory, floorIn(names))
 	case slices.Contains(names, logFile):
-	case slices.Contains(names, archivedFile):
+	case UsesArchive(names):
 		return ErrArchived
 	default:
 		return fmt.Errorf("%w: %s is missing", ErrCorrupt, logFile)
