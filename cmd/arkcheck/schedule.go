@@ -18,8 +18,9 @@ const tolerated = (loopback.Seats - 1) / 3
 
 var behaviours = []string{"equivocate", "forge", "withhold", "replay", "stale", "erase", "censor", "slow"}
 
-// drawLies gives each liar two behaviours in turn, so that four of them have all eight, and each other one by chance.
-// Too many liars are there to show that the checks can fail, so they all equivocate, and do nothing that would get in the way.
+// drawLies chooses the liars' behaviours. Each gets two in turn, so that four liars have all eight between them, and
+// each of the others by chance. If there are too many liars, the run is meant to show that the checks can fail. They
+// then all equivocate, and do nothing that would get in the way.
 func drawLies(rng *rand.Rand, liars []int) map[int][]string {
 	lies, order := map[int][]string{}, rng.Perm(len(behaviours))
 	for i, seat := range liars {
@@ -57,8 +58,8 @@ func (s *schedule) random() []func() {
 	return episodes
 }
 
-// play goes through the episodes in a random order, rounds times. After each it repairs all that it broke, and demands
-// that everyone recovers: so those that lost their memory never add up. It stops at a stall.
+// play goes through the episodes in a random order, rounds times. After each it repairs all that it broke, and waits
+// for everyone to recover, so that lost disks never add up to too many. It stops at a stall.
 func (s *schedule) play(episodes []func(), rounds int) {
 	for range rounds {
 		for _, i := range s.rng.Perm(len(episodes)) {
@@ -151,8 +152,8 @@ func (s *schedule) partition(seats, bridges, loners []int) {
 	})
 }
 
-// split leaves no side a quorum. Liars sign with each other's keys, so all of them count on a side that has any, and the
-// honest seats that would then make a ninth are cut off alone.
+// split partitions the operators so that no side has a quorum. Liars sign with each other's keys, so all of them count
+// on a side that has any. The honest seats that would then make a ninth are cut off alone.
 func (s *schedule) split() {
 	seats, signers, loners := s.anyone(5+s.rng.IntN(4)), map[bool]int{}, []int{}
 	for _, liar := range s.liars {
@@ -199,7 +200,8 @@ func (s *schedule) flap() {
 	}
 }
 
-// killAll brings just a quorum back first, so that what was saved must be on more disks than the rest.
+// killAll kills every operator, and brings just a quorum back first. So a saved write must be on more disks than those
+// that are still down.
 func (s *schedule) killAll() {
 	seats := s.anyone(loopback.Seats)
 	s.wait(time.Second)

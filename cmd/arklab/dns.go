@@ -42,9 +42,9 @@ A wrong or stale answer ends the run with an error. It needs Linux, dnsperf and 
 	flags.DurationVar(&cfg.WarmUp, "warm-up", 20*time.Second, "the load before each turn")
 	flags.DurationVar(&cfg.Duration, "duration", 20*time.Second, "the length of a turn")
 	flags.IntVar(&cfg.Outstanding, "outstanding", 8000, "how many queries may wait at once")
-	// --rate, --tcp and --trusted choose what is measured, and gain nothing. They are off so that the plain run finds the most that a
-	// stranger's gateway can answer over UDP. Give --rate for latency below that, and --trusted for a gateway that looks up more names than
-	// operators allow one source. journal/dns-speed.md has runs with the last two.
+	// --rate, --tcp and --trusted choose what is measured. Without them, a run finds the most that a stranger's gateway
+	// can answer over UDP. Give --rate for latency below that, and --trusted for a gateway that looks up more names
+	// than operators allow one source. journal/dns-speed.md has runs with the last two.
 	flags.IntVar(&cfg.Rate, "rate", 0, "offer at most so many queries a second")
 	flags.BoolVar(&cfg.TCP, "tcp", false, "send the load over two TCP connections")
 	flags.StringSliceVar(&cfg.Cluster.Trusted, "trusted", nil, "`NETWORKS` that the operators give no limits, such as 127.0.0.0/8")

@@ -65,11 +65,12 @@ type workloadFlags struct {
 
 func (f *workloadFlags) register(cmd *cobra.Command) {
 	cmd.Flags().Float64Var(&f.scale, "scale", 1, "multiply the rates and the preload")
-	// --floods lets a machine that is too small for a full mob run a siege. It is off because it weakens the attack. Give it beside --scale
-	// and --lanes, as journal/bugs/siege.md does. Its gain was not measured.
+	// --floods lets a machine that is too small for a full mob run a siege. It weakens the attack, so give it only
+	// beside --scale and --lanes, as journal/bugs/siege.md does.
 	cmd.Flags().Float64Var(&f.floods, "floods", 0, "multiply those of the liars' floods that --lanes does not (default: as in the workload)")
-	// --liar tries other liars without another workload, and "none" makes a control run. It is off so that a workload's name says what was
-	// run. Give it to find what one move achieves, as journal/determined-liars.md does with its controls. It has no gain to measure.
+	// --liar tries other liars without another workload, and "none" makes a control run. Give it to find what one move
+	// achieves, as journal/determined-liars.md does with its controls. The workload's name then no longer says all that
+	// was run.
 	cmd.Flags().StringArrayVar(&f.liars, "liar", nil, "`SEAT=BEHAVIOUR,...` in place of the workload's liars, or none; repeat for each; the seat mob is the anonymous addresses alone (behaviours: "+strings.Join(gang.Behaviours(), ", ")+")")
 }
 
@@ -122,18 +123,19 @@ func clusterFlags(cmd *cobra.Command, cfg *cluster.Config) {
 	flags.IntVar(&cfg.Mirrors, "mirrors", 0, "standalone mirrors, besides the one in each operator")
 	relaysFlag(cmd, &cfg.Relays, func() int { return cfg.Mirrors })
 	lanesFlag(cmd, &cfg.Lanes)
-	// --dir keeps what a run leaves, and --preload-cache spares later runs the signing of the names. They are off because both leave large
-	// files behind. Give the first to look into a run, and the second to repeat one with many names. No gain was measured, and no journal
-	// entry discusses them.
+	// --dir keeps what a run leaves, and --preload-cache spares later runs the signing of the names. They are off by
+	// default because both leave large files behind. Give the first to look into a run, and the second to repeat one
+	// with many names.
 	flags.StringVar(&cfg.Dir, "dir", "", "keep data and logs in this empty `DIR` (default: a temporary one)")
 	flags.StringVar(&cfg.PreloadCache, "preload-cache", "", "keep signed preloads in `DIR` for later runs")
-	// --trusted keeps the limits for each source from being what a run measures. It is off because real clients have those limits. Give it
-	// when a few clients stand for a crowd: by arithmetic, 13 meet their limit at 26,000 claims a second (journal/crowds.md). No gain was
-	// measured.
+	// --trusted keeps the limits for each source from being what a run measures. It is off by default because real
+	// clients have those limits. Give it when a few clients stand for a crowd: by arithmetic, 13 meet their limit at
+	// 26,000 claims a second (journal/crowds.md).
 	flags.StringSliceVar(&cfg.Trusted, "trusted", nil, "`NETWORKS` that the servers give no limits for each source, such as 0.0.0.0/0")
 	flags.IntVar(&cfg.Procs, "procs", 0, "GOMAXPROCS of each server (default: a share of the machine)")
-	// --pin shows what an operator does when its own cores are short, and not the machine's. It is off because thirteen operators would need
-	// over a hundred cores. Give it for the workloads of four seats, as journal/votes-under-load.md does. It gains the registry nothing.
+	// --pin shows what an operator does when its own cores are short, and not the machine's. It is off by default
+	// because thirteen operators would need over a hundred cores. Give it for the workloads of four seats, as
+	// journal/votes-under-load.md does.
 	flags.IntVar(&cfg.Pin, "pin", 0, "give each honest operator so many `CORES` to itself, and all else the rest")
 	// --porters gives each honest operator the second process that it has in production. It is off because that has a low priority, and
 	// would starve among the other operators and the load. Give it with --pin. journal/the-porter.md has its gain.

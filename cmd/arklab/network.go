@@ -38,9 +38,9 @@ func (f networkFlag) Set(kind string) error {
 }
 
 func statedFlag(cmd *cobra.Command, stated *bool) {
-	// --stated-addresses lets the clients of one machine count as many sources, as a crowd's would. It is off because the servers then
-	// believe what a caller says of its address. Give it on separate machines with real links. No gain was measured;
-	// journal/deaf-operator.md tells of a fault that its listener had.
+	// --stated-addresses lets the clients of one machine count as many sources, as a crowd's would. It is off by
+	// default because the servers then believe what a caller says of its address. Give it on separate machines with
+	// real links.
 	cmd.Flags().BoolVar(stated, "stated-addresses", false, "on separate machines, have each client tell the servers an address of its own; give it to all or none")
 }
 

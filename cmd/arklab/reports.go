@@ -198,8 +198,8 @@ func plotCommand() *cobra.Command {
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&out, "out", "plot.svg", "write to `FILE`")
-	// --mark and --undelayed only change the picture. They are off so that it shows the whole run as it was recorded. Give them for faults
-	// that were made by hand, and to see the cities that thieves leave alone. No gain was measured, and no journal entry discusses them.
+	// --mark and --undelayed only change the picture, which otherwise shows the whole run as it was recorded. Give them
+	// for faults that were made by hand, and to see the cities that thieves leave alone.
 	flags.StringArrayVar(&marks, "mark", nil, "mark a fault that the lab did not do itself, as `SECOND=TEXT` or FROM-UNTIL=TEXT; repeat for each")
 	flags.BoolVar(&options.Undelayed, "undelayed", false, "leave out the cities whose clients the thieves delay")
 	return cmd

@@ -52,8 +52,8 @@ Shard k of seat s runs on host number (13k + s) modulo the number of hosts, at p
 	lanesFlag(cmd, &f.lanes)
 	flags.IntVar(&f.port, "port", 7300, "the first port")
 	flags.StringVar(&f.out, "out", "genesis.json", "write to `FILE`")
-	// --preload-cache and --imported spare signing the preload again. They are off because they need what an earlier command has left. Give
-	// them for a large preload on many machines. No gain was measured, and no journal entry discusses them.
+	// --preload-cache and --imported spare signing the preload again, by using what an earlier command has left. Give
+	// them for a large preload on many machines.
 	flags.StringVar(&f.cache, "preload-cache", "", "keep the signed preload in `DIR`, for node and mirror to copy")
 	flags.StringSliceVar(&f.imported, "imported", nil, "the `DIGESTS` that this command printed elsewhere, to spare building the preload")
 	cmd.MarkFlagRequired("hosts")
@@ -206,9 +206,9 @@ func (f *serverFlags) command(use, short string) *cobra.Command {
 	f.registerCluster(cmd)
 	flags := cmd.Flags()
 	flags.StringVar(&f.Dir, "dir", "", "the data `DIR`")
-	// --init and --init-only let an operator vote without rejoining. They are off because an operator that has lost its disk must not pass
-	// for a new one. Give one of them at a seat's first start, and never again. No gain was measured; journal/bugs/old-disks.md says how far
-	// such a directory is believed.
+	// --init and --init-only let an operator vote without rejoining. An operator that has lost its disk must not pass
+	// for a new one, so give one of them at a seat's first start, and never again. journal/bugs/old-disks.md says how
+	// far such a directory is believed.
 	flags.BoolVar(&f.first, "init", false, "this is the first start; without it, an empty directory means lost memory")
 	flags.BoolVar(&f.only, "init-only", false, "make the data directory as --init does, and exit")
 	flags.BoolVar(&f.second, "second-key", false, "the seat has its second key, by \"arklab new-key\": be its honest newcomer, or one of its relays")
@@ -219,8 +219,8 @@ func (f *serverFlags) command(use, short string) *cobra.Command {
 	flags.StringSliceVar(&f.trusted, "trusted", nil, "`NETWORKS` with no limits for each source")
 	flags.Float64Var(&f.startAt, "start-at", 0, "a liar's from_s counts from this `UNIXTIME` (default: now)")
 	flags.StringVar(&f.First.Profile, "profile", "", "on exit, leave profiles at `PREFIX`.cpu.pprof and .heap.pprof")
-	// --supervised lets the lab order a server to lie, and ends the server with the lab. It is off because one that is started by hand may
-	// have no standard input. Only the lab gives it. No gain was measured, and no journal entry discusses the flag.
+	// --supervised lets the lab give a server orders on its standard input, such as to lie, and ends the server with
+	// the lab. Only the lab gives it, since a server that is started by hand may have no standard input.
 	flags.BoolVar(&f.supervised, "supervised", false, "take orders on standard input, and exit when it closes")
 	flags.MarkHidden("supervised")
 	cmd.MarkFlagRequired("dir")

@@ -120,7 +120,8 @@ func (r *rewriter) visit(e ast.Expr, parent ast.Node) {
 			r.force(e, "drop "+r.text(e), op == token.LAND)
 		}
 	case *ast.IfStmt, *ast.CaseClause, *ast.ReturnStmt:
-		// Dropping each operand says more than forcing them all, and "ignore" covers the usual test of an error.
+		// Skip what other mutants cover. Dropping each operand of && or || says more than forcing the whole, and
+		// "ignore" covers the usual test of an error.
 		if operator(e) == token.ILLEGAL && !r.testsOwnCheck(parent) {
 			r.force(e, "never "+r.text(e), false)
 			r.force(e, "always "+r.text(e), true)

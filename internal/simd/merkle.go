@@ -7,7 +7,8 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// Parent is merkle.Parent, by the end of Flush. It reads the children at once, so parent may be one of them.
+// Parent computes merkle.Parent of two children, and stores it by the end of Flush. It reads the children at once, so
+// parent may be one of them.
 func (h *Hasher) Parent(parent, left, right *record.Digest) {
 	m := (*[65]byte)(h.Next(parent, 65))
 	m[0], *(*record.Digest)(m[1:]) = 1, *left

@@ -27,7 +27,7 @@ const (
 	lanes = 16
 	// mostBlocks bounds a padded message that waits for others. A longer one is hashed by itself, since few others would be of its length.
 	mostBlocks = 8
-	// fewestAbreast is the number of messages from which all the lanes together are quicker than pairs.
+	// fewestAbreast is the number of messages from which hashing in all 16 lanes is quicker than hashing in pairs.
 	fewestAbreast = 9
 	leastPadding  = 1 + 8 // the bit that ends a message, and its length
 )

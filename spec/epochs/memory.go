@@ -5,8 +5,9 @@ import "github.com/ark-registry/ark/spec/size"
 // fail stops an operator, and starts it again on each kind of disk that the world has.
 func (m *model) fail(s *state, i int, to next) {
 	o := &s.operators[i]
-	// A proven operator whose process is killed gets its grant back, and has all that it has said on its disk. That changes nothing in
-	// this state. An unproven one asks again, and the machine's memory shows only that its log is the one which the last run left.
+	// A proven operator whose process is killed gets its grant back, and has all that it has signed on its disk, so
+	// that changes nothing in this state. An unproven one asks to rejoin again. The machine's memory then shows only
+	// that its log is the one which the last run left.
 	if t := *s; m.restarts && o.restored && !m.keeps("start: the machine's memory speaks only for a log that was trusted") {
 		t.operators[i].restored, t.operators[i].run = false, run{unproven: true}
 		to(t, by(i, "is killed, and starts on", "the same log", false))
@@ -75,8 +76,8 @@ func (o *operator) forgot() bool {
 	return forgot
 }
 
-// askPeers is what an unproven operator does with its peers' heartbeats. The code waits until it is needed. Here it may think so at any
-// time, which allows more.
+// askPeers models what an unproven operator does with its peers' heartbeats. The code votes from its disk only when its
+// vote is needed. Here it may think so at any time, which allows more behaviours than the code has.
 func (m *model) askPeers(s *state, i int, to next) {
 	o, roster := &s.operators[i], m.rosterOf(s.operators[i].epoch)
 	if !o.unproven || o.lost || !o.seatedIn(roster) {

@@ -48,7 +48,7 @@ type state struct {
 	knows            notes // in this session
 	executed, ledger uint8 // the heights that its executor and its checkpoint have reached
 
-	// The rest is what the world keeps, which no restart takes back.
+	// The fields from here on are the model's record of what has happened, which no restart takes back.
 	said     notes // The receipt is here only while the log may count it.
 	wonAt    uint8 // the height of the winners
 	doneAt   uint8 // that of the block which holds the done, or 0
@@ -89,7 +89,8 @@ func (m *model) Steps(s state, to next) {
 	m.suffer(s, to)
 }
 
-// speak queues whatever the world lets the operator say. A mark that it holds is not stored again.
+// speak generates the steps in which the operator signs whatever the world allows. A mark that it holds is not stored
+// again.
 func (m *model) speak(s state, to next) {
 	queue := func(n notes, object string) {
 		if t := s; m.notes&n != 0 && (s.said|s.filling)&n&spoken == 0 {
@@ -116,7 +117,7 @@ func (s *state) write() {
 	s.written, s.said, s.filling = s.written+1, s.said|s.filling&spoken, 0
 }
 
-// follow has a session's other steps: a block, a checkpoint, and its end.
+// follow generates a session's other steps: a block, a checkpoint, and its end.
 func (m *model) follow(s state, to next) {
 	if t := s; s.executed < maxHeight {
 		t.executed++
@@ -177,7 +178,7 @@ func (m *model) begin(s state) state {
 	return s
 }
 
-// suffer has what the log and the machine do to the operator.
+// suffer generates the steps that the log and the machine impose on the operator.
 func (m *model) suffer(s state, to next) {
 	if t := s; s.said&receipt != 0 {
 		t.said &^= receipt

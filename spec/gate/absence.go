@@ -19,7 +19,8 @@ const (
 // The two seats that a window may wait for.
 const honest, liar = 0, 1
 
-// An absence is some windows in which the liars give honest claims no good bit, so those need one honest operator, which may be away.
+// An absence is the state of a model of some draws' windows. The liars give honest claims no good bit, so those need
+// the receipt of one honest operator, which may be away.
 type absence struct {
 	age, extended uint8    // of the window: the checkpoints that count, and those that do not
 	awaited       [2]uint8 // by seat
@@ -28,7 +29,7 @@ type absence struct {
 	asking        bool  // it is back, and the log has its request, which the liars can stall for any time
 	tally         uint8 // 1 more than the age of the honest claim's, or 0 if it has none
 
-	// The rest is the judge's own.
+	// The fields from here on are only for the judge.
 	beenAway, windows, waited uint8
 	owed, shutOut             bool // the first while an honest claim is not due
 }

@@ -38,13 +38,13 @@ type state struct {
 	age, waiting, owed uint8 // The first counts the window's checkpoints.
 	asked              bool  // the epoch has reason to close
 
-	// The rest is the judge's own.
+	// The fields from here on are only for the judge.
 	entered                 uint8
 	hadWindow               bool // a whole one has ended
 	early, undrawn, dropped bool
 }
 
-// rules are all but one.
+// rules is the set of rules with one removed, which without names.
 type rules struct{ without string }
 
 func (r rules) keeps(rule string) bool { return r.without != rule }

@@ -14,8 +14,9 @@ const public, sponsor = 0, 1
 // The seat's allowance holds so many claims, and earns one for each account whenever it fills.
 const seatsBurst = 4
 
-// A books is one honest seat's allowance as the executor has it, and the accounts into which its admission controller divides that. The
-// executor knows nothing of those, so only the admission controller's rules keep a mob of the public's from spending what a sponsor has been promised.
+// A books is the state of the model of quotas. It holds one honest seat's allowance as the executor has it, and the
+// accounts into which its admission controller divides that. The executor knows nothing of those accounts, so only the
+// admission controller keeps the public from spending what a sponsor has been promised.
 type books struct {
 	allowance          int8
 	burst, level, sent [2]int8 // by account. The last counts the claims that are not due yet.

@@ -32,8 +32,9 @@ func Cases() []search.Case {
 		without(called, "", search.Holds),
 		without(dead, "", search.Holds),
 
-		// These two break with every rule in force. The first is the price of the rule. The second takes five faulty keys, since a call
-		// lets the new roster begin before five honest operators have left the old one.
+		// These two cases break a promise with every rule in force. The first stall is the price of the rule. The
+		// second takes five faulty keys, since a call lets the new roster begin before five honest operators have left
+		// the old one.
 		without(uncalled, "", search.Stall),
 		without(forced, "", Rival),
 

@@ -80,7 +80,7 @@ type operator struct {
 	role role
 	memory
 
-	// The rest is what the world keeps of it, which no loss of memory takes back.
+	// The fields from here on are the model's record of the operator, which no loss of memory takes back.
 	bits            set    // good bits that are on their way to the log, or in an open tally
 	firsts, earlies [2]set // by epoch
 	endorsed        uint8  // the newest version that it has endorsed from the executor

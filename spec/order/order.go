@@ -1,10 +1,12 @@
 // Package order models the log of internal/core/order, by the rules under "Order" in docs/operator-protocol.md.
 //
-// There are three honest operators and a liar, so three stand for the protocol's nine. The liar has signed everything, and there is
-// no network: a quorum exists as soon as two honest operators have voted, and anyone may see it at any later time, or never.
-// The liar leads every view, unless the world gives the last to an honest operator. Any operator may move to a later view at any
-// time, which covers every pattern of complaints, and the passing over of views. A block needs its leader's prepare, which is no limit on a liar who has
-// signed everything, and an honest leader prepares before it sends. Package size can make that five honest operators and two liars.
+// There are three honest operators and a liar, so three stand for the protocol's nine. Package size can make that five
+// honest operators and two liars. The liar has signed everything, and there is no network: a quorum exists as soon as
+// two honest operators have voted, and anyone may see it at any later time, or never.
+//
+// The liar leads every view, unless the world gives the last to an honest operator. Any operator may move to a later
+// view at any time, which covers every pattern of complaints, and the skipping of views. A block needs its leader's
+// prepare. That is no limit on a liar who has signed everything, and an honest leader prepares before it sends.
 package order
 
 import (
@@ -112,10 +114,10 @@ func (m *model) Steps(s state, to next) {
 	}
 }
 
-// prepare is rules 1 and 2.
+// prepare generates the steps of rules 1 and 2 under "Order".
 //
-// In the code, an operator moves its tip to a decided block at once, and a restart may move it back. Here it makes that move only
-// as it prepares the next block, which covers both.
+// In the code, an operator moves its tip to a decided block at once, and a restart may move it back. Here it makes that
+// move only as it prepares the next block, which covers both.
 func (m *model) prepare(s *state, i int, b block, to next) {
 	o, info := &s.operators[i], &m.blocks[b]
 	tip, parent := &m.blocks[o.tip], &m.blocks[info.parent]
@@ -202,7 +204,8 @@ func (m *model) outranks(a, b block) bool {
 	return cmp.Or(byView, byHeight) > 0
 }
 
-// commit is rules 3 and 4, for a block that nine have prepared. The operator need not be one of them.
+// commit generates the steps of rules 3 and 4 under "Order", for a block that nine have prepared. The operator need not
+// be one of them.
 func (m *model) commit(s *state, i int, b block, to next) {
 	o, info := &s.operators[i], &m.blocks[b]
 	if info.view > o.view || info.view < o.view && m.keeps("commit: the block is of the current view") {
@@ -243,7 +246,8 @@ func (m *model) learn(s *state, i int, to next) {
 	}
 }
 
-// restart changes nothing while every rule is in force, since all that an operator acts on here is durable.
+// restart generates a restart. While every rule is in force that changes nothing, since all that an operator acts on
+// here is durable.
 func (m *model) restart(s *state, i int, to next) {
 	t := *s
 	switch n := &t.operators[i]; {

@@ -62,7 +62,8 @@ func (m *proofs) Steps(s slot, to func(slot, search.Step)) {
 	}
 }
 
-// choices returns what a plan may carry over. If two logs stop it, the parties go on once they have left out the false one.
+// choices returns the records that a plan may carry over. If two logs contradict each other the plan stops, and the
+// parties go on once they have left out the false one.
 func (m *proofs) choices(s slot) []write {
 	forged := s.forged
 	if forged == theft && m.keeps("plan: the owner's signature is checked") {

@@ -22,6 +22,7 @@ const (
 type Step struct {
 	Actor, Verb, Object string
 	// Owed is set if the honest operators would take the step sooner or later, with no help from a liar or a client.
+	// The check of progress uses only such steps.
 	Owed bool
 }
 

@@ -22,8 +22,9 @@ func wander[S comparable](m Model[S], walks int) (r Result) {
 	return r
 }
 
-// walkOnce gives each actor, verb and object a weight for the whole walk. If all steps were equally likely, every walk would be much
-// the same, while an attack needs one operator to lag, or one kind of step to be put off for long.
+// walkOnce takes one random walk. It gives each actor, verb and object a random weight for the whole walk. If all steps
+// were equally likely, every walk would be much the same, whereas an attack needs one operator to lag, or one kind of
+// step to be put off for long.
 func walkOnce[S comparable](m Model[S], random *rand.Rand) (Verdict, []Step) {
 	weights := map[string]float64{}
 	weight := func(word string, spread int) float64 {

@@ -1,8 +1,9 @@
-// Package check holds what clients sent and got back against the registry's promises, during a run or from its history.
+// Package check compares what clients sent and got back with the registry's promises, during a run or from its history.
 //
-// Saved: once a version has been seen certified, no later read shows less, down to the lookups that end the run.
-// One owner: a slot has one digest; each record links to the one before, was submitted, and is signed by the right owner.
-// Fresh: a read is at least as new as every write and read that ended before it began.
+//   - Saved: once a version has been seen certified, no later read shows less, down to the lookups that end the run.
+//   - One owner: a slot has one digest. Each record links to the one before, was submitted, and is signed by the right
+//     owner.
+//   - Fresh: a read is at least as new as every write and read that ended before it began.
 package check
 
 import (

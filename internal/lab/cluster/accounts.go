@@ -46,7 +46,7 @@ func flattenKinds(kinds map[string]report.Counts) report.Counts {
 	return flat
 }
 
-// An Account is what one server has spent and done, in all its lives.
+// An Account is what one server has spent and done, across all its restarts.
 type Account struct {
 	Stats
 	Shard  int // or -1 for a standalone mirror

@@ -48,8 +48,8 @@ func (c *Cluster) Play(ctx context.Context, start time.Time, end time.Duration, 
 	})
 }
 
-// inTurn does each fault at its time. On a starved machine some are late, and the next then still waits for half of the time
-// that was meant to lie between them. Otherwise a partition could shrink to nothing.
+// inTurn does each fault at its time. On a starved machine some are late. The next then still waits for half of the
+// time that was meant to lie between them, or a partition could shrink to nothing.
 func inTurn(ctx context.Context, start time.Time, faults []workload.Fault, do func(workload.Fault) error) error {
 	var last workload.Seconds
 	for _, f := range faults {
@@ -173,8 +173,9 @@ func (c *Cluster) partition(side, bridges roster.Set) error {
 
 func snapshotDir(p *process) string { return p.Server.Dir + ".snapshot" }
 
-// snapshot copies a disk as it is at one moment. The process stands still only while its files are opened, and the
-// copying goes on behind, because on a slow disk it would put off the next faults, and could shrink a partition to nothing.
+// snapshot copies a disk as it is at one moment. The process is paused only while its files are opened, and the copying
+// goes on in the background. On a slow disk it would otherwise delay the next faults, and could shrink a partition to
+// nothing.
 func (c *Cluster) snapshot(p *process) error {
 	running := slices.DeleteFunc(rig.Processes(p), (*child.Process).Paused)
 	child.Pause(running...)

@@ -10,9 +10,10 @@ import (
 	"github.com/ark-registry/ark/internal/core/node"
 )
 
-// A lab's machine never really boots, and its rollbacks are meant to leave no trace. So a file beside an operator's directory stands
-// for both the machine's memory and an administrator who vouches at once. The disk is intact while that file exists, and whoever
-// wipes the disk or rolls it back must remove it. The file holds the operator's last grant, or is empty as after a power cut.
+// An intactFile stands for both a machine's memory and an administrator who vouches at once. It is needed because a
+// lab's machine never really boots, and its rollbacks are meant to leave no trace. The file lies beside an operator's
+// directory, and the disk counts as intact while it exists. So whoever wipes the disk or rolls it back must remove it.
+// It holds the operator's last grant, or is empty as after a power cut.
 type intactFile string
 
 func (f intactFile) exists() bool {

@@ -30,7 +30,7 @@ func GangConfig(w *workload.Workload, genesis *roster.Genesis, behaviours []stri
 	return cfg
 }
 
-// recruit returns what stands between the server and its connections: nothing, unless a liar runs it.
+// recruit returns the wrapper that makes this server a liar, or nil for an honest server.
 func (s *Server) recruit() (wrap func(transport.Conn) transport.Conn, err error) {
 	role := s.Workload.Liar(s.City())
 	newcomer := s.Key.Public() != s.Genesis.Roster.Operators[s.City()].Key

@@ -18,7 +18,7 @@ import (
 	"github.com/ark-registry/ark/internal/net/wire"
 )
 
-// A process is one server through all its lives. The cluster's lock guards it.
+// A process is one server, across all its restarts, each of which begins a life. The cluster's lock guards it.
 type process struct {
 	rig.Node
 	Server  *Server // only describes it
@@ -73,7 +73,8 @@ func (c *Cluster) command(p *process) *exec.Cmd {
 	return cmd
 }
 
-// converse starts a child that takes orders on its standard input, and answers on its standard output. It is start that runs cmd.
+// converse connects pipes to a child that takes orders on its standard input, and answers on its standard output. It
+// then calls start, which must start cmd.
 func converse(cmd *exec.Cmd, start func(orders io.Writer, answers io.ReadCloser) error) error {
 	orders, err := cmd.StdinPipe()
 	if err != nil {

@@ -23,8 +23,8 @@ const (
 	clerkNumber = 700_000
 )
 
-// A clerk makes the changes of roster, each after the last. It works apart from the other faults, because liars may hold a
-// change up for as long as they can, and the other faults must keep their times.
+// A clerk makes the changes of roster, one after another. It works apart from the other faults, because liars may hold
+// a change up for as long as they can, and the other faults must keep their times.
 type clerk struct {
 	ctx     context.Context
 	dismiss context.CancelFunc

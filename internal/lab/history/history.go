@@ -1,8 +1,9 @@
 // Package history is the file that both checkers read: what clients sent and got back, and what was done to the cluster
-// meanwhile. It uses nothing of the registry's, so that arkcheck stays independent. cmd/arklab/README.md describes the format.
+// meanwhile. It uses nothing of the registry's, so that arkcheck stays independent. cmd/arklab/README.md describes the
+// format.
 //
-// Each line is a write or a fresh lookup, so a checker that knows only those can read any history. Every other event rides
-// in the field "also" of a line near it.
+// Each line is a write or a fresh lookup, so a checker that knows only those can read any history. Every other event is
+// stored in the field "also" of a line near it.
 package history
 
 import (

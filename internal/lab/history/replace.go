@@ -5,8 +5,8 @@ import (
 	"os"
 )
 
-// CheckReplaceable fails if path is a file that holds anything but JSON, so that a slip cannot put results in the place of a key.
-// A run may replace the history, report or genesis file of the run before, and those are all JSON.
+// CheckReplaceable fails if path is a file that holds anything but JSON, so that a mistyped path cannot put results in
+// the place of a key. A run may replace the history, report or genesis file of the run before, and those are all JSON.
 func CheckReplaceable(path string) error {
 	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() || info.Size() == 0 {
 		return nil

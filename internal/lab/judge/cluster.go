@@ -63,7 +63,8 @@ func (j *judge) outage(window *history.Event) {
 	j.require(StaleReads, readable, "from %s to %s nothing could be read, while %s", window.Start, window.End, window.Note)
 }
 
-// calm is not content that others got through, if the client that insisted did not.
+// calm checks that the registry made progress during a window with no faults. It is not enough that others got through,
+// if the client that kept retrying did not.
 func (j *judge) calm(window *history.Event) {
 	var written, read bool
 	for _, r := range j.requests[window.Name] {
@@ -80,7 +81,8 @@ func (j *judge) innocent(e *history.Event, accused []int) {
 	j.require(Innocent, len(honest) == 0, "the %s at %s accuses honest seats %v", e.Kind, e.Start, honest)
 }
 
-// status takes liars' checkpoints too, since a client only passes on those that are certified.
+// status checks the checkpoints in a status. It includes the liars', since a client passes on only those that are
+// certified.
 func (j *judge) status(e *history.Event, digests map[[2]uint64]string) {
 	reached := map[int]uint64{}
 	for _, o := range e.Operators {

@@ -141,7 +141,8 @@ func (j *judge) wasOffered(r *proof.Record) bool {
 	return asSigned || asItIs
 }
 
-// sentRecord makes do with a digest for a write that has no outcome, which is all that is known of a liar's own claims.
+// sentRecord returns the record that a write has sent. For a write with no outcome a digest is enough, since that is
+// all that is known of a liar's own claims.
 func sentRecord(e *history.Event) (*proof.Record, error) {
 	if e.Sent != nil || e.Outcome != history.Unknown {
 		return proof.ParseRecord(e.Sent)
@@ -153,7 +154,8 @@ func sentRecord(e *history.Event) (*proof.Record, error) {
 	return &proof.Record{Name: e.Name, Digest: proof.Digest(digest), AsSigned: proof.Digest(digest)}, nil
 }
 
-// digests works out what the other checker is told of r, so that the two cannot be shown different things.
+// digests computes from r's records the digests that the other checker is given, so that the two checkers cannot be
+// shown different things.
 func (r request) digests() (d history.Digests) {
 	if r.sent != nil {
 		d.Sent = hex.EncodeToString(r.sent.Digest[:])

@@ -43,8 +43,9 @@ var register = porcupine.Model{
 	},
 }
 
-// linearizable lets a record take effect at any time after it was first sent; a stranger's, at any time at all. What
-// bounds that from above is the certificate that came back for it, if one did. Records that never took effect are no steps.
+// linearizable checks that one name's requests fit a compare-and-swap register. A record may take effect at any time
+// after it was first sent, and a stranger's at any time at all. It must have done so by the time that its certificate
+// came back, if one did. Records that never took effect are left out.
 func (j *judge) linearizable(name string, requests []request, records chain) {
 	steps := reads(requests)
 	for _, r := range records {
@@ -55,9 +56,10 @@ func (j *judge) linearizable(name string, requests []request, records chain) {
 	j.require(Linearizable, result == porcupine.Ok, "%s: Porcupine's verdict on %d requests is %q", name, len(requests), result)
 }
 
-// reads keeps, of the reads with one result, the first to end and the last to begin. Versions only grow, so a result is
-// right during one stretch of time, and if those two meet that stretch then so do the rest. Hundreds of reads overlap
-// after an outage, and the search is exponential in them.
+// reads returns the reads as steps of the model. Of those with the same result it keeps only two, the first to end and
+// the last to begin. Hundreds of reads overlap after an outage, and the search is exponential in them. Two are enough:
+// versions only grow, so a result is right during one stretch of time, and if those two meet that stretch then so do
+// the rest.
 func reads(requests []request) (steps []porcupine.Operation) {
 	extremes := map[any][2]request{}
 	for _, r := range requests {

@@ -47,7 +47,8 @@ func (j *judge) oneRecord(requests []request) chain {
 	return records
 }
 
-// ownerSigned also demands that a name passes out of our hands only by a record that we sent. Anyone may claim a free one.
+// ownerSigned checks each record's signature, and that a name passes out of our hands only by a record that we sent.
+// Anyone may claim a free name.
 func (j *judge) ownerSigned(records chain) {
 	ours := false
 	for _, version := range slices.Sorted(maps.Keys(records)) {
@@ -65,7 +66,8 @@ func (j *judge) ownerSigned(records chain) {
 	}
 }
 
-// secret demands that such a name goes to one of our claims. A stranger could have learnt it only by reading one too early.
+// secret checks that a secret name goes to one of our claims. A stranger could have learnt the name only by reading a
+// sealed claim too early.
 func (j *judge) secret(name string, records chain) {
 	if first := records[1]; first != nil && strings.HasPrefix(name, history.SecretPrefix) {
 		_, sent := j.offered[first.Digest]
@@ -119,7 +121,8 @@ func (j *judge) refusals(requests []request, records chain) {
 	}
 }
 
-// freshness holds each fresh answer against the newest version that anyone had been shown when it was asked for.
+// freshness checks that each fresh answer is at least as new as the newest version that anyone had been shown when it
+// was asked for.
 func (j *judge) freshness(requests []request) {
 	ended := slices.SortedFunc(slices.Values(requests), func(a, b request) int { return cmp.Compare(a.End, b.End) })
 	begun := slices.SortedFunc(slices.Values(requests), func(a, b request) int { return cmp.Compare(a.Start, b.Start) })

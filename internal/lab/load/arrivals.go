@@ -6,8 +6,9 @@ import (
 	"time"
 )
 
-// arrivals draws the times of a Poisson process, given how many fall in a period: they are then independent and uniform. So
-// a phase offers exactly its rate, with the bursts and lulls of chance, and several senders' arrivals add up to one such process.
+// arrivals draws the times of a Poisson process in which a given number fall in a period. Such times are independent
+// and uniform. So a phase offers exactly its rate, with the bursts and lulls of chance, and several senders' arrivals
+// add up to one such process.
 type arrivals struct {
 	random    *rand.Rand
 	last, end time.Duration

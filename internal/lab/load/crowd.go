@@ -31,8 +31,8 @@ const (
 	nearMirrors = 3
 )
 
-// A city holds this part's long-lived clients in one place. They share nothing: each has its own address, connections and
-// verifier.
+// A city holds this generator's long-lived clients in one place. They share nothing: each has its own address,
+// connections and verifier.
 type city struct {
 	number  int
 	clients []*client.Client // the busiest first
@@ -82,8 +82,9 @@ func (l *Load) populate(ctx context.Context) error {
 	return nil
 }
 
-// Memory returns how much the generator should reserve. Real clients share no garbage collector, but here each collection holds up
-// the whole crowd. So there is room for some seconds of their garbage, within an eighth of the machine's memory.
+// Memory returns how much memory the generator should reserve. Real clients share no garbage collector, but here each
+// collection holds up the whole crowd. So there is room for some seconds of their garbage, within an eighth of the
+// machine's memory.
 func (l *Load) Memory() (bytes int) {
 	const seconds, eachResident, eachOneShot = 10, 1 << 20, 400 << 10 // bytes each second, and for the whole visit
 	oneShots := 0.0
@@ -101,7 +102,8 @@ func (l *Load) newHost(city int) transport.DialFunc {
 	return l.dialer(wan.Host{Kind: wan.Client, City: city, Number: number})
 }
 
-// dialer returns that of a client. Thieves command the paths of the clients in their own cities, whose claims they see first.
+// dialer returns the dialer of a client. In the cities of the thieves it delays claims, since the thieves control those
+// clients' paths.
 func (l *Load) dialer(host wan.Host) transport.DialFunc {
 	dial := l.sockets.counted(l.Network.Dialer(host))
 	if !l.Workload.DelayedCities().Has(host.City) {
@@ -203,8 +205,8 @@ func (c *city) resident(random *rand.Rand) caller {
 	return caller{city: c.number, client: c.clients[c.shares.Draw(random)]}
 }
 
-// caller draws who does an operation: a resident of the city whose turn it is, or else a one-shot client. One-shot clients
-// also come from cities that have no residents.
+// caller draws the client that does an operation: a long-lived one in the city whose turn it is, or else a one-shot
+// client. One-shot clients also come from cities that have no long-lived ones.
 func (s *sender) caller(turn int, oneShotShare float64) caller {
 	home := s.cities[turn%len(s.cities)]
 	if oneShotShare == 0 || s.random.Float64() >= oneShotShare {
@@ -226,8 +228,8 @@ func (c caller) ticket(class report.Class, phase int, due time.Duration) report.
 	return report.Ticket{Class: class, Phase: phase, Due: due, City: c.city, OneShot: c.oneShot}
 }
 
-// arrive gives a one-shot caller its client, which has only the genesis file and has yet to connect. It reports false if the
-// generator has no sockets to spare for it. Making a client takes too long for a sender's goroutine.
+// arrive gives a one-shot caller its client, which has only the genesis file and has yet to connect. It reports false
+// if the generator has no sockets to spare. It is too slow to be called on a sender's goroutine.
 func (l *Load) arrive(c *caller) bool {
 	spare := l.sockets.spare()
 	if !spare {

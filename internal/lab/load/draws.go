@@ -19,8 +19,9 @@ type draw struct {
 	city         int           // of that one
 }
 
-// extension returns how much longer than other writers a claimant waits. The protocol has it outlast a window that waits for an operator.
-// Where no operator is harmed, a claim that takes so long is counted as unresolved.
+// extension returns how much longer than other writers a claimant waits. The protocol has a claim outlast a draw's
+// window that waits for an operator. In a run in which no operator is harmed, a claim that takes so long is counted as
+// unresolved.
 func (l *Load) extension() time.Duration {
 	if !l.Workload.HasDraws() || len(l.Workload.Faults) == 0 {
 		return 0
@@ -45,8 +46,9 @@ func (w *write) noteDraw(saved bool) {
 	}
 }
 
-// drawsWithinWindows leaves out the races that began just before a window ended. The ends show in the times of all races' outcomes.
-// A race's own wait would not do, since claimants who have all just missed the liars' window wait longest.
+// drawsWithinWindows returns the races that began well before their window ended. It finds the windows' ends from the
+// times of all races' outcomes. A race's own wait would mislead, since claimants who have all just missed the liars'
+// window wait longest.
 func (l *Load) drawsWithinWindows() map[string]*draw {
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -84,8 +84,8 @@ func (s *sender) rank(exponent float64) int {
 func (s *sender) update(int)   { s.change(false) }
 func (s *sender) transfer(int) { s.change(true) }
 
-// change gives a write to a name's owner. One write may wait behind the owner's last; a further one goes to another name,
-// so that a steep ranking does not lower the rate.
+// change gives a write to a name's owner. One write may wait behind the owner's last. A further one goes to another
+// name, so that the rate does not fall when a few names are very popular.
 func (s *sender) change(transfer bool) {
 	s.waitFor(s.ctx, s.due)
 	m := s.manner()

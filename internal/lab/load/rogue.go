@@ -19,7 +19,8 @@ import (
 // maxDying bounds a rogue's connections that are open only to be dropped.
 const maxDying = 32
 
-// A rogue sends what the client library will not: garbage, and records for only some operators. It reads no replies.
+// A rogue is a misbehaving client. It sends what the client library will not: garbage, and records for only some
+// operators. It reads no replies.
 type rogue struct {
 	ctx     context.Context
 	roster  *roster.Roster // as it was at the start

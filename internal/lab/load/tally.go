@@ -7,8 +7,8 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// Tally adds to a report for whom each slot was decided. The report must already have its phases. Tally goes by
-// all that the checker has seen, so after Sweep it also counts the thefts that their victims never heard of.
+// Tally adds to a report who has won each slot. The report must already have its phases. Tally goes by all that the
+// checker has seen, so after Sweep it also counts the thefts that their victims never heard of.
 func (l *Load) Tally(out *report.Report, gang record.PublicKey) {
 	drawn := l.drawsWithinWindows()
 	for name, slot := range l.Checker.Slots() {

@@ -42,9 +42,10 @@ func Isolate(cmd *exec.Cmd) (*child.Process, error) {
 	return p, err
 }
 
-// routing makes every address of the network local, and yet sends what this namespace's own sockets say to them ("iif lo") out
-// of the device. It does so by consulting table 1 before the table of local addresses. A socket that is bound to no address
-// speaks as the given one.
+// routing is the input for "ip" that sends the namespace's traffic through the forwarder. It makes every address of the
+// network local, and yet routes what this namespace's own sockets send to them ("iif lo") out of the TUN device. It
+// does so by consulting table 1 before the table of local addresses. A socket that is bound to no address sends from
+// the given one.
 const routing = `link set lo up
 link set %[1]s mtu 1500 txqueuelen 10000 up
 route add local %[2]d.0.0.0/8 dev lo

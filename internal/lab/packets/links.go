@@ -57,8 +57,8 @@ func (l *links) isCut(from, to wan.Host) bool {
 	return from == wan.OperatorHost(from.City) && to == wan.OperatorHost(to.City) && l.cuts.Load()[from.City].Has(to.City)
 }
 
-// pipes hold, for each address, when one direction of its link will have sent all that it holds. Memory is only spent on the
-// pages that are touched, and the order of the index puts hosts with low numbers on the same pages.
+// pipes hold, for each address, the time at which one direction of its link will have sent all that it holds. The array
+// is large, but only the pages that are touched take memory, and hosts with low numbers share pages.
 type pipes []atomic.Int64
 
 // enter queues a frame that takes so long to send, and returns when its turn comes. It reports false if the queue is full.

@@ -21,9 +21,9 @@ const (
 	winnerTag
 )
 
-// Certified checks an encoded Certified, and returns the record that it is about. It judges as a client that knows the roster up to
-// some version must: a key that had left by then no longer counts, and nor does what was signed before a rescue that it knew.
-// A certificate under a later roster shows that the client knew that too.
+// Certified checks an encoded Certified, and returns the record that it is about. It judges as a client must that knows
+// the rosters up to version known. A key that had left by then does not count, and nor does what was signed before a
+// rescue that the client knew. A certificate under a later roster shows that the client knew that one too.
 func (g *Registry) Certified(raw []byte, known uint64) (*Record, error) {
 	if known > uint64(len(g.rosters)) {
 		return nil, errors.New("the client knew a roster that was never shown")

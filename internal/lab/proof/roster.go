@@ -66,7 +66,8 @@ func parseRoster(rec *Record) (*roster, error) {
 	return list, checkSealingKeys(list.sealing)
 }
 
-// checkSealingKeys compares the keys by what they share with a secret of zeros, since a key has several spellings.
+// checkSealingKeys checks that the keys all differ. A key has several encodings, so it compares what each gives in an
+// exchange with a fixed secret.
 func checkSealingKeys(keys []Digest) error {
 	zeros, _ := ecdh.X25519().NewPrivateKey(make([]byte, 32)) // only a wrong length is an error
 	seen := map[string]bool{}

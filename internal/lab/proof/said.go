@@ -6,8 +6,9 @@ import (
 	"maps"
 )
 
-// Operators report only the evidence that they happen to see. A client that keeps its certificates holds signatures from before
-// and after every crash, so the registry compares those too, by the rule of section 7 of the protocol.
+// This file looks for operators that have signed two contradicting things, by the rule of section 7 of the protocol.
+// Operators report only the evidence that they happen to see. A client that keeps its certificates holds signatures
+// from before and after every crash, and so can find more.
 
 // A topic is something about which a seat may say only one thing in an epoch: a batch's number, or an entry but for its digest.
 type topic struct {

@@ -45,7 +45,7 @@ func (r *Report) clientsTimes(w io.Writer, phase int) {
 	}
 }
 
-// A spread is one figure of several machines: that of the middle one, of the one that 90% do not exceed, and of the last.
+// A spread sums up one figure of several machines: the median, the 90th percentile and the worst.
 type spread struct {
 	half, most, last float64
 	whose            int // the last
@@ -53,7 +53,7 @@ type spread struct {
 
 func spreadOf[T any](all []T, figure func(T) float64, number func(T) int) spread {
 	sorted := slices.SortedStableFunc(slices.Values(all), func(a, b T) int { return cmp.Compare(figure(a), figure(b)) })
-	// Of nine operators, 90% are taken to be eight, or they could not be told from the last.
+	// Round down, so that among nine operators the 90th percentile is the eighth, and not the same as the worst.
 	at := func(share float64) T { return sorted[max(int(math.Round(share*float64(len(sorted))))-1, 0)] }
 	return spread{figure(at(0.5)), figure(at(0.9)), figure(at(1)), number(at(1))}
 }

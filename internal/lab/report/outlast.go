@@ -22,7 +22,8 @@ var kinds = []struct {
 	classes []Class
 }{{"claims", claimClasses[:]}, {"updates", []Class{Update}}, {"lookups", []Class{Lookup}}}
 
-// Outlasted returns every way in which the run fails to show that the registry outlasts its attack. cmd/arklab/README.md lists the demands.
+// Outlasted returns an error with every way in which the run fails to show that the registry outlasts its attack.
+// cmd/arklab/README.md lists the demands.
 func (r *Report) Outlasted() error {
 	at := slices.IndexFunc(r.Marks, func(m Mark) bool { return m.What == Attack })
 	if at < 0 || r.Marks[at].At <= overtakenSeconds || r.Marks[at].Until+recoverySeconds >= r.Seconds {

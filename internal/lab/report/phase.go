@@ -87,7 +87,7 @@ func (p *Period) Sum(of ...Class) *Stats {
 // Claims returns the stats of the three classes of claims as one.
 func (p *Period) Claims() *Stats { return p.Sum(claimClasses[:]...) }
 
-// A Span holds the operations of a phase or of a second, and again those that no thief could delay.
+// A Span holds the operations of a phase or of a second. It also holds, separately, those that no thief could delay.
 type Span struct {
 	Period
 	// Undelayed leaves out the cities in which thieves command the clients' paths, since no registry could keep a limit on latency
@@ -138,7 +138,7 @@ type Headline struct {
 	P99            float64 `json:"p99_ms"`
 	Claims         int64   `json:"claims"`
 	WithoutOutcome int64   `json:"without_outcome"`
-	// Void means that over 1% of some class had no outcome in some phase. The p99 of all its claims is then endless.
+	// Void means that over 1% of some class had no outcome in some phase. The true p99 of that class is then infinite.
 	Void bool `json:"void"`
 }
 

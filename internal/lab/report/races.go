@@ -23,7 +23,8 @@ type Races struct {
 	Drawn Draws `json:"drawn,omitzero"`
 }
 
-// Draws counts again the races that began well before the end of their window. One that begins later goes to whoever is quick enough for that window.
+// Draws counts those of the races that began well before the end of their window. Only those show whether the lot is
+// fair, since a race that begins later goes to whoever is quick enough for that window.
 type Draws struct {
 	Score
 	// GangsShare is the part of a race's entries that are the gang's or its friend's.

@@ -213,7 +213,7 @@ func (r *Report) AddPeriods(phases []Phase, series []Span) {
 	}
 }
 
-// Err is not nil if a promise was broken or the run itself went wrong.
+// Err returns an error if a promise was broken, or the run itself went wrong.
 func (r *Report) Err() error {
 	if r.Violations > 0 || len(r.Errors) > 0 {
 		return fmt.Errorf("%d violations and %d errors", r.Violations, len(r.Errors))

@@ -26,9 +26,9 @@ type Server interface{ node() *Node }
 
 func (n *Node) node() *Node { return n }
 
-// Start gives a dead node a new life, and appends its output to a log. It calls watch in a goroutine, which can learn from the process's
-// Crash whether that has exited by itself. The node counts as dead once the process has ended and watch has returned, so that a
-// life's last words are never taken for those of the next.
+// Start starts a dead node's process, and appends its output to a log. It calls watch in a goroutine, which can learn
+// from the process's Crash whether that has exited by itself. The node counts as dead only once the process has ended
+// and watch has returned, so that one run's last output is never taken for the next one's.
 func (n *Node) Start(cmd *exec.Cmd, log string, watch func(*child.Process)) error {
 	p, err := child.Start(cmd, log)
 	if err != nil {

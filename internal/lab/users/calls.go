@@ -19,7 +19,7 @@ func WriteOutcome(outcome *client.Outcome, err error) (history.Outcome, *cert.Ce
 		return history.Saved, outcome.Certified
 	case lost != nil:
 		return history.Lost, lost.Certified
-	case refused: // An error that said both would be held to this, which promises more.
+	case refused: // An error that matches both refused and unknown counts as refused, which is the stronger promise to check.
 		return history.Refused, nil
 	case errors.Is(err, client.ErrOutcomeUnknown):
 		return history.Unknown, nil

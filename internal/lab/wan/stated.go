@@ -14,8 +14,8 @@ import (
 
 // state begins a connection with its host's address.
 func state(conn net.Conn, from Host) (net.Conn, error) {
-	// One machine stands for thousands of clients here. If each of their connections kept its port for a minute after closing, the
-	// kernel would spend most of that machine's time looking for a free one.
+	// Close with a reset. One machine stands for thousands of clients here. If each of their connections kept its port
+	// for a minute after closing, the kernel would spend most of its time looking for a free one.
 	if tcp, ok := conn.(*net.TCPConn); ok && from.Kind != Server {
 		tcp.SetLinger(0)
 	}
@@ -54,8 +54,9 @@ func (l Links) Listen(addr string) (net.Listener, error) {
 	return believe(inner), nil
 }
 
-// maxGreeted bounds the connections that have been accepted and that the server has yet to see. A server keeps 1,024 files for its
-// disk and its own links, by counting the connections that it has. A mob must not take those files behind its back.
+// maxGreeted bounds the connections that have been accepted, but that the server has yet to see. A server keeps 1,024
+// file descriptors for its disk and its own links, by counting the connections that it knows of. A mob must not use
+// those up with connections that it has not counted.
 const maxGreeted = 512
 
 type believingListener struct {

@@ -1,9 +1,10 @@
 // Package curve checks eight Ed25519 signatures at once, and makes eight X25519 exchanges at once, with AVX-512 IFMA.
 //
-// It is this project's own cryptography, which no outsider has reviewed, and operators whose verdicts on one signature differed would pick
-// different winners. So only an operator that is told to uses it, and nothing that a verifier or a client imports may import it.
-// Three things stand behind it: proof_test.go checks the assembly for every input, the other tests compare it with the libraries, and SelfTest
-// does so again on the machine that is about to use it. journal/headroom.md has what it gains.
+// It is this project's own cryptography, which no outsider has reviewed, and operators whose verdicts on one signature
+// differed would pick different winners. So an operator uses it only if its configuration says so, and nothing that a
+// verifier or a client imports may import it. It is checked in three ways: proof_test.go checks the assembly for every
+// input, the other tests compare it with the libraries, and SelfTest does so again on the machine that is about to use
+// it. journal/headroom.md has what it gains.
 package curve
 
 //go:generate go run -C ../gen . -out ../curve/curve_amd64.s -stubs ../curve/stubs_amd64.go -pkg curve

@@ -103,7 +103,8 @@ func (c farConn) Write(b []byte) (int, error) {
 	return c.Conn.Write(b)
 }
 
-// request records one call. Its clock starts before the call and stops after it, which can only excuse the registry.
+// request records one call. Its clock starts before the call and stops after it, so any error in the times can only
+// favour the registry.
 func (l *Load) request(ctx context.Context, e history.Event, timeout time.Duration, call func(context.Context, *history.Event) ([]*record.Record, error)) bool {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -154,8 +155,8 @@ func (l *Load) submit(ctx context.Context, c int, why string, r *record.Record, 
 	})
 }
 
-// send avoids Submit for an update. Submit would look the name up first, and so keep forks, replays and late rivals from the
-// operators, who are the ones on trial.
+// send sends a record. For an update it avoids Submit, which would look the name up first. That would keep forks,
+// replays and late rivals from the operators, who are the ones being tested.
 func (l *Load) send(ctx context.Context, c *client.Client, r *record.Record) (outcome *client.Outcome, err error) {
 	prev := l.updated(r)
 	if prev == nil {
