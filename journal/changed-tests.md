@@ -1438,3 +1438,5 @@ Otherwise a stale history passes only if it lacks a write that no client has see
 | `TestAOneShotClaimTakesOneRaceAndFiveHandshakes` | None was planted. It differs from the original only by five for two |
 | `TestAttackByChargingCopiesToTheSharedRate` | It fails on its mutation, with an update of 450 ms, which the earlier limit of 500 would have let pass |
 | `TestOnlyAnUpdateThatNeedsACheckCostsOne` | It fails if a marked update costs a check, or a prompt one does not |
+
+Another model read ec2c7cb0, which has those mends. It only adds demands, with one exception: where a queue must show, the longest reading of a second is easier to meet than the last. The gauge's test now demands both.

@@ -78,8 +78,8 @@ func TestTheGaugeShowsOnlyAQueueThatAQuorumMustWaitFor(t *testing.T) {
 		s := &sounding{rig: newRig(t)}
 		s.run(time.Second, beside(10*ms, 300*ms))
 		for _, span := range []time.Duration{2 * time.Second, 6 * time.Second} { // The late liars' receipts come only in the longer span.
-			if queue := s.run(span, c.took); queue > s.QueueAim != c.queued || s.ninth.distance > 330*ms {
-				t.Errorf("%s: the gauge shows a queue of %v and a distance of %v", name, queue, s.ninth.distance)
+			if queue := s.run(span, c.took); queue > s.QueueAim != c.queued || s.Queue() > s.QueueAim != c.queued || s.ninth.distance > 330*ms {
+				t.Errorf("%s: the gauge has shown a queue of %v, and now shows %v and a distance of %v", name, queue, s.Queue(), s.ninth.distance)
 			}
 		}
 	}
