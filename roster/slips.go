@@ -34,7 +34,7 @@ func (r *Roster) Admit(rec *record.Record) (*Roster, error) {
 	if err := next.Rules.checkAfter(r.Rules); err != nil {
 		return nil, err
 	}
-	// Each seat whose keys or addresses change may fall silent by a slip. The registry can bear one, and mend it by the
+	// Each seat whose keys or addresses change may fall silent by mistake. The registry can bear one, and mend it by the
 	// next change.
 	touched := 0
 	for seat, o := range r.Operators {

@@ -118,8 +118,8 @@ func parseOptions(workload string, args []string) *options {
 	f.DurationVar(&o.Propose, "timeout-propose", 2*time.Second, "CometBFT's timeout_propose")
 	f.DurationVar(&o.Prevote, "timeout-prevote", 100*time.Millisecond, "CometBFT's timeout_prevote")
 	f.DurationVar(&o.Precommit, "timeout-precommit", time.Millisecond, "CometBFT's timeout_precommit")
-	// A wait after each commit would let late votes and more writes gather. It is off because every write would wait too. Give it only to
-	// see CometBFT as it is usually set up. Its gain was not measured apart from that of the other timeouts (journal/ordered-log.md).
+	// A wait after each commit would let late votes and more writes gather. It is off because every write would wait
+	// too. Give it only to see CometBFT as it is usually set up.
 	f.DurationVar(&o.Commit, "timeout-commit", 0, "CometBFT's timeout_commit")
 	f.DurationVar(&o.Gossip, "gossip", 500*time.Millisecond, "CometBFT's peer_gossip_sleep_duration")
 	f.DurationVar(&o.Flush, "flush", time.Millisecond, "CometBFT's flush_throttle_timeout")

@@ -14,7 +14,8 @@ func (m *model) sayDone(s *state, i int, to next) {
 	to(t, by(i, "says", "done", true))
 }
 
-// endEpoch has the log's steps: a request, the ninth done, and the certificate of the checkpoint which that ends.
+// endEpoch generates the log's steps that end an epoch: a request, the ninth report of done, and the certificate of the
+// last checkpoint.
 func (m *model) endEpoch(s *state, to next) {
 	saidDone := func(o *operator) bool { return o.saidDone }
 	signs := func(o *operator) bool { return o.role == honest && o.settled == s.cut }

@@ -16,7 +16,8 @@ func (m *model) repaired(s *state, r record, epoch uint8) bool {
 	return sincere > 0 && m.keeps("repair: what is marked first or endorsed on the fast path is bundled until it is settled")
 }
 
-// mark is the first two rows of the table. Any record may be put before any operator at any time, as often as a liar likes.
+// mark generates the steps of the first two rows of the table under "Fast path". Any record may be put before any
+// operator at any time, as often as a liar likes.
 func (m *model) mark(s *state, i int, r record, to next) {
 	o := &s.operators[i]
 	prevExecuted := r.prev == 0 || s.executed&r.prev != 0 && o.settled >= r.version-1
@@ -36,7 +37,8 @@ func (m *model) mark(s *state, i int, r record, to next) {
 	}
 	// A first is decided once, and then repeated in every receipt for the record.
 	n.firsts[o.epoch] |= o.first & r.id
-	// To have a lane that is full, B is put at the head of every lane, and one update that has not settled is too many.
+	// This models a full lane: B is put at the head of every lane, and one update that has not settled is enough to
+	// fill it.
 	blocked := o.marked()&B != 0 && r.id != B && !m.keeps("repair: a full lane loses its firsts, and not its receipts")
 	to(t, by(i, "marks good", r.name, m.repaired(s, r, o.epoch) && !blocked))
 
@@ -52,8 +54,8 @@ func (m *model) mark(s *state, i int, r record, to next) {
 	to(t, by(i, "marks first", r.name, false))
 }
 
-// endorseOnFastPath is the last row. The code stops as soon as it sees that the epoch is closing. Here it may go on until it is done,
-// which allows more.
+// endorseOnFastPath generates the steps of the table's last row. The code stops as soon as it sees that the epoch is
+// closing. Here it may go on until it is done, which allows more behaviours than the code has.
 func (m *model) endorseOnFastPath(s *state, i int, r record, to next) {
 	o := &s.operators[i]
 	firsts := s.nine(func(p *operator) bool {
@@ -73,8 +75,8 @@ func (m *model) endorseOnFastPath(s *state, i int, r record, to next) {
 	to(t, by(i, "endorses on the fast path", r.name, false))
 }
 
-// lapse is a tally that lapses, or a receipt that is withdrawn from it. The operator learns of that from a checkpoint in its own
-// ledger, which has whatever the tally made due. A mark that is more than good stays.
+// lapse generates the lapse of a tally, or the withdrawal of a receipt from it. The operator learns of that from a
+// checkpoint in its own ledger, which has whatever the tally made due. A mark that is more than good stays.
 func (m *model) lapse(s *state, i int, r record, to next) {
 	o := &s.operators[i]
 	won := s.executed&upTo[s.end(o)]&r.id != 0
