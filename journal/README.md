@@ -233,6 +233,7 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [last-gaps](last-gaps.md) | failures that had no explanation, and the bills after a rescue beside four liars |
 | [last-check](last-check.md) | why two plans had broken timed promises, new seeds of the simulator, and the check of the final code |
 | [testers](testers.md) | what testers found on the real system, and what they ran |
+| [runbook-walks](runbook-walks.md) | random walks through rescues, bases, archives, budgets and revisions, on real processes |
 | [bugs](bugs.md) | what was wrong in the earlier builds, and what found it |
 | [missed](missed.md) | why all of those checks missed what a review then found |
 | [read-through](read-through.md) | reading the code as a newcomer would: what that found, and what it left |
