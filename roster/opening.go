@@ -29,7 +29,8 @@ const (
 	mostDrawCheckpoints    = 60
 	// MostExtension is how many more checkpoints a window may last, while it waits for an operator that its claims need.
 	MostExtension = 120
-	// LongestExtension is how long a client should allow for those. The window stops waiting if all its stuck claims are given up.
+	// LongestExtension is how long a client should allow for those extra checkpoints. The window stops waiting if all
+	// its stuck claims are given up.
 	LongestExtension  = MostExtension * longestCheckpoint
 	longestCheckpoint = 1500 * time.Millisecond
 	// lastTime is the end of the year 9999. It catches a time that was given in milliseconds.

@@ -40,8 +40,9 @@ func (c *codeword) extend(known roster.Set, size roster.Size) {
 	}
 }
 
-// The weight of the known seat from at the seat to is the product of to−other over the other known seats, divided by that of from−other.
-// weights holds each seat's product as a sum of logarithms, to which a seat adds nothing for itself.
+// weights holds the parts of Lagrange's weights. The weight of the known seat from at the seat to is the product of
+// to−other over the other known seats, divided by that of from−other. The array has each seat's product as a sum of
+// logarithms, to which a seat adds nothing for itself.
 type weights [roster.MaxSeats]uint
 
 func weightsFrom(known roster.Set, size roster.Size) (w weights) {

@@ -50,7 +50,7 @@ func (f Follower) Newer(id uint64) *wire.GetRosters {
 	return &wire.GetRosters{ID: id, After: f.Verifier.Roster().Version()}
 }
 
-// Reply returns a server's reply to any of those requests.
+// Reply returns a server's reply to a request for changes of roster.
 func (f Follower) Reply(m *wire.GetRosters) *wire.Rosters {
 	return wire.FirstRosters(m.ID, f.Verifier.News(m.After))
 }

@@ -37,8 +37,8 @@ type Change struct {
 	// However many requests have the same From, at most one makes a change, and each learns what became of the next
 	// version.
 	From uint64
-	// FromDigest is that version's digest, if the caller knows it. After a rescue a number may belong to another record.
-	// Only the first DigestCompared bytes count.
+	// FromDigest is the digest of version From, if the caller knows it. After a rescue a number may belong to another
+	// record. Only the first DigestCompared bytes count.
 	FromDigest record.Digest
 	// Request is the caller's idempotency key, called its word, from which the change's id is derived. It must be used
 	// for this change only. A repetition with the same word gets the outcome of the record that has the id, whoever has

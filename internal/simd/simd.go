@@ -20,7 +20,7 @@ type Features struct {
 	GFNI   bool // makes Factors work
 }
 
-// Has is those of this processor. Only a test may change it.
+// Has holds the Features of this processor. Only a test may change it.
 var Has = detect()
 
 const (

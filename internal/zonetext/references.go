@@ -63,7 +63,7 @@ type Reference struct {
 	Text   string // the name server, or the whole $INCLUDE line
 }
 
-// References returns those in a name's data.
+// References returns the references to other names in a name's data.
 func References(name string, data []byte) (found []Reference) {
 	for l := range linesOf(name, data) {
 		var r Reference

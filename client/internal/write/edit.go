@@ -111,7 +111,7 @@ func DraftRelease(from *record.Record) (record.Content, error) {
 	return next, err
 }
 
-// successor starts the version after from, which only a name with an owner can be given by an edit.
+// successor starts the version after from, for an edit. It fails unless the name has an owner.
 func successor(from *record.Record) (record.Content, error) {
 	if from.Free() {
 		return record.Content{}, &fault.RefusedError{Reason: fault.ErrNotClaimed}

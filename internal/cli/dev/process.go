@@ -15,8 +15,8 @@ import (
 // stopGrace is how long a process has to end by itself before it is killed.
 const stopGrace = 15 * time.Second
 
-// maxCores is how many cores one process may use at once. Together they can still fill a large machine, and each message that
-// wakes one costs less when its scheduler has fewer idle cores to search.
+// maxCores is how many cores one process may use at once. Waking a process costs less when its scheduler has fewer idle
+// cores to search, and the processes together can still fill a large machine.
 const maxCores = 4
 
 // A process is one child. It logs to path+".log", and its id is in path+".pid" while it runs.

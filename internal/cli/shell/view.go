@@ -108,7 +108,7 @@ func (sh *Shell) PrintRecord(r *RecordView) {
 // DescribeOwner lists an owner's keys, and says how many of them must sign.
 func DescribeOwner(o *record.Owner) string { return DescribeOwnerBy(o, record.PublicKey.Checksummed) }
 
-// DescribeOwner is the function of that name, with the user's labels.
+// DescribeOwner lists an owner's keys with the user's labels, and says how many of them must sign.
 func (sh *Shell) DescribeOwner(o *record.Owner) string {
 	if sh.DescribeKey == nil {
 		return DescribeOwner(o)

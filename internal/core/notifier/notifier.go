@@ -91,7 +91,7 @@ func (nf *Notifier) Withdraw(r *Request) { nf.order(func() { nf.board.close(r) }
 // Drawn takes a list of winners, before any request that rests on a verdict of its block.
 func (nf *Notifier) Drawn(l *executor.Winners) { nf.order(func() { nf.board.add(l, l.Slots, nil) }) }
 
-// Certified takes such a list once it has its certificate.
+// Certified takes a list of winners again, once it has its certificate.
 func (nf *Notifier) Certified(l *executor.Winners) { nf.order(func() { nf.board.announce(l.Slots) }) }
 
 // FastPath takes some updates that have been certified ahead of the log.
@@ -106,7 +106,7 @@ func (nf *Notifier) FastPath(l *fastpath.Certified) {
 // Losers takes a list of claims that have lost, before any request that rests on their verdicts.
 func (nf *Notifier) Losers(l *executor.Losses) { nf.order(func() { nf.board.addLosers(l) }) }
 
-// Vouched takes such a list whenever more of its losses have been proven.
+// Vouched takes a list of lost claims again, whenever more of those losses have been proven.
 func (nf *Notifier) Vouched(l *executor.Losses) { nf.order(func() { nf.board.release(l) }) }
 
 // Land takes the slots of a checkpoint that has reached the ledger.

@@ -15,7 +15,8 @@ type recent struct {
 	currency currency
 }
 
-// A version is one of those records. A slot has two if its record was certified on the fast path and has also been drawn.
+// A version is one record that the ledger does not have yet. A slot has two if its record was certified on the fast
+// path and has also been drawn.
 type version struct {
 	number  uint64
 	list    list

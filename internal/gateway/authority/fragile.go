@@ -14,7 +14,8 @@ import (
 // So those records are shown to it under unassigned type numbers, called masks, whose data it keeps as bytes. Package
 // edns does the same for the OPT record.
 
-// firstMask is the first of those numbers. They are unassigned, and in the range that no zone can hold (RFC 6895, section 3.1).
+// firstMask is the first of the type numbers that serve as masks. They are unassigned, and in the range that no zone
+// can hold (RFC 6895, section 3.1).
 const firstMask = 200
 
 // swapped returns the mask of a fragile type, or the type of a mask.

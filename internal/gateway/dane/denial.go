@@ -66,7 +66,7 @@ func (d denial) lacks(name string, qtype uint16) bool {
 	return false
 }
 
-// types returns those that a host has, if the host is shown to exist and they are known.
+// types returns the types of record that a host has, if the host is shown to exist and they are known.
 func (d denial) types(host string) (types []uint16, known bool) {
 	for _, link := range d.plain {
 		if link.Hdr.Name == host {

@@ -35,7 +35,8 @@ const (
 	// forged. All such queries share one budget, which a few costly ones would spend. A query that needs more is told
 	// to try again with a cookie or over TCP.
 	unprovenParsing = 1024
-	// unprovenAnswer is the same limit for the bytes of an owner's records in the answer, before compression.
+	// unprovenAnswer is how many bytes of an owner's records, before compression, may be in the answer to a query whose
+	// source address may be forged.
 	unprovenAnswer = 4096
 )
 

@@ -15,7 +15,7 @@ const (
 	// timePerRecord is how long an included name waits for each record that its last change has altered in other names, and for each of
 	// those names. A change of one address for 100,000 customers is followed by a wait of five minutes.
 	timePerRecord = time.Millisecond
-	// maxWait bounds that wait.
+	// maxWait bounds how long an included name's change waits.
 	maxWait = time.Hour
 	// sampled is how many of a change's names are parsed to estimate its records.
 	sampled = 16

@@ -20,7 +20,8 @@ const (
 	// maxGrowth bounds the memory for all the names and lists in a message, as a multiple of the message's size. An honest record reaches it if it
 	// takes 14 bytes, and both its owner and its target are as long as names can be.
 	maxGrowth = 37
-	// maxMemory bounds that memory for a large request. The 300 records of the largest update, with two such names each, need 150 KiB.
+	// maxMemory bounds the memory for the names and lists of a large request. The 300 records of the largest update,
+	// with two such names each, need 150 KiB.
 	maxMemory = 256 << 10
 	// itemSize is the memory for a string in a list, even an empty one. No byte of any other list stands for more.
 	itemSize = 16

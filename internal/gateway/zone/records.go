@@ -44,7 +44,7 @@ func (rs Records) Set(name string, rrtype uint16) (set []dns.RR) {
 	return set
 }
 
-// Types returns those that name has, ascending.
+// Types returns the types of record that name has, ascending.
 func (rs Records) Types(name string) (types []uint16) {
 	for _, rr := range rs {
 		if h := rr.Header(); h.Name == name {

@@ -67,7 +67,7 @@ func (l *Liar) Wrap(inner transport.Conn) transport.Conn {
 	return &Conn{Conn: inner, liar: l, number: l.conns.Add(1)}
 }
 
-// Seat returns the operator at the other end, if it is one.
+// Seat returns the seat of the other end, if that is an operator.
 func (c *Conn) Seat() (int, bool) { return c.liar.verifier.Roster().Seat(c.Remote().Key) }
 
 // Among reports whether the other end is the operator in one of these seats.

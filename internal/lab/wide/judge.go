@@ -16,7 +16,8 @@ import (
 const (
 	// grace is how late a call may end. It leaves room for a machine that is busy.
 	grace = 3 * time.Second
-	// staleLag is how far behind a mirror may have been when it lost its disk. Checkpoints are a second apart.
+	// staleLag is how far behind a mirror may have been when it lost its disk. It allows for several checkpoints, which
+	// are a second apart.
 	staleLag = 5 * time.Second
 	// dateLag is how far the operators' agreed time may be behind the true one.
 	dateLag = time.Second

@@ -38,7 +38,7 @@ func (d Dialer) offered() []int {
 // not. The server then lists its versions, a byte each, and hangs up.
 const noVersion = 0
 
-// maxVersions bounds that list.
+// maxVersions bounds the list of versions that a server sends after noVersion.
 const maxVersions = 16
 
 // versionWarnings keeps servers that are dialled twice a second from filling the log.

@@ -31,7 +31,8 @@ type Strays struct{ budget admit.Budget }
 // NewStrays returns a full budget.
 func NewStrays() Strays { return Strays{admit.NewBudget(strayRequests)} }
 
-// IsOneTooMany reports whether a stranger's request is beyond that budget, while relayed says that a relay could serve it.
+// IsOneTooMany reports whether a stranger's request is beyond the budget for strays, and so should be sent to a relay.
+// That is so only while relayed says that a relay could serve it.
 func (s Strays) IsOneTooMany(m wire.Message, relayed func() bool) bool {
 	var cost int
 	switch m := m.(type) {

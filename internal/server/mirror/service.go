@@ -47,7 +47,8 @@ const (
 	// question costs every operator several packets, so otherwise a mirror with few readers would cost them ten times
 	// as much for each lookup as a busy one.
 	gatherShare = 8
-	// longestGather bounds that. It is reached only when statements are slow, which is when operators have least time for questions.
+	// longestGather bounds the time for which asks are gathered. It is reached only when statements are slow, which is
+	// when operators have least time for questions.
 	longestGather = 40 * time.Millisecond
 	// shedRetryMS is the wait that a reader is told when its ask has queued for too long. It is short, or the queue
 	// would run dry while every reader stayed away.

@@ -131,7 +131,8 @@ func (c *Caller) Handle(m wire.Message) bool {
 	return true
 }
 
-// Forward passes on a message for the operator to answer, and reports whether there was room for that cost. There always is for none.
+// Forward passes on a message for the operator to answer, and reports whether there was room for a request of its cost.
+// There always is if cost is 0.
 func (c *Caller) Forward(m *wire.Enclosed, cost int) (sent bool) {
 	_, sent = c.relay.send(c, m, cost)
 	return sent

@@ -27,7 +27,7 @@ func (r Rescue) DebtsMarker(registry record.Digest, debts Debts) (*record.Record
 	return r.markerOf(registry, debtsKey, debts)
 }
 
-// TimesMarker is the same for the times.
+// TimesMarker returns the record by which a rescue carries Times over.
 func (r Rescue) TimesMarker(registry record.Digest, times Times) (*record.Record, error) {
 	return r.markerOf(registry, timesKey, times)
 }
@@ -35,7 +35,7 @@ func (r Rescue) TimesMarker(registry record.Digest, times Times) (*record.Record
 // DebtsIn returns the debts that the rescue has carried over into a ledger.
 func (r Rescue) DebtsIn(l *ledger.Ledger) (Debts, error) { return valueIn[Debts](r, l, debtsKey) }
 
-// TimesIn is the same for the times.
+// TimesIn returns the Times that the rescue has carried over into a ledger.
 func (r Rescue) TimesIn(l *ledger.Ledger) (Times, error) { return valueIn[Times](r, l, timesKey) }
 
 func (r Rescue) markerOf(registry record.Digest, key Key, value any) (*record.Record, error) {

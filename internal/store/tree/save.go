@@ -11,8 +11,8 @@ import (
 
 const (
 	// unsavedShare sets how often images are written: memory may hold one unsaved version for every unsavedShare names
-	// in images. So a start replays an eighth as many versions as there are names. The part that is written next has
-	// twice the average waiting, so each new version costs the writing of about 9 entries, or 17 if all go to one part.
+	// in images. A start replays an eighth as many versions as there are names. The part that is written next has twice
+	// the average waiting, so each new version costs the writing of about 9 entries, or 17 if all go to one part.
 	unsavedShare = 16
 	// savedTogether is how many images Save writes in parallel.
 	savedTogether = 8

@@ -290,7 +290,7 @@ func (m *mender) mendLayout(e *typedEntry) {
 	}
 }
 
-// checkTTLs refuses a word that the library would take for a TTL which it is not.
+// checkTTLs refuses a word that is not meant as a TTL, but that the library would read as one.
 func (m *mender) checkTTLs(e *typedEntry, words []string) {
 	for _, word := range words {
 		if unitsOnly.MatchString(word) && rrtext.TypeNumber(word) == 0 && !strings.EqualFold(word, "HS") || rrtext.BeginsWithDigit(word) && !ttlWord.MatchString(word) {
