@@ -46,8 +46,9 @@ const (
 	secondsInADay = 86_400
 	// rowBytes is the most that a page takes for a record, besides the record itself.
 	rowBytes = 13
-	// mostForSources bounds the k by which a source rests, so that a moment of great scarcity shuts no address out for months. A mob
-	// with too many addresses for that is held by its names, or by HoldsClaims.
+	// mostForSources caps k, the factor by which a source's rest grows while a budget is scarce. Without the cap, a
+	// moment of great scarcity could shut an address out for months. A mob with too many addresses to be held by this
+	// is held by its names' rests, or by HoldsClaims.
 	mostForSources = 1 << 20
 	// longRest lets an owner update a name from a source that is resting, if the name itself has rested for this many
 	// times as long as it must. Owners may share their address with a mob.
@@ -62,7 +63,8 @@ const (
 // The first is enough for nine seats to take 40 million claims at once.
 var savedPart = [Kinds]uint64{Claims: 4, Updates: 40}
 
-// A Budget is one operator's view of all lanes' budgets during a session, and the rations of its own. The zero Budget bounds nothing.
+// A Budget is one operator's view of all lanes' daily budgets during a session, and of the rests by which it rations
+// its own. The zero Budget bounds nothing.
 type Budget struct {
 	debts Debts
 	daily uint64
@@ -120,8 +122,8 @@ func (b *Budget) unspent(kind Kind) int64 {
 	return b.Left(b.self, kind) - int64(b.sent[0][kind]+b.sent[1][kind])
 }
 
-// scarcity returns the rule's k for one of this seat's lanes. That is 0 while half is left, and infinite when nothing is. A little is
-// kept back for repairs, which cannot be refused.
+// scarcity returns k, the factor by which rests grow, for one of this seat's lanes. That is 0 while half of the budget
+// is left, and infinite when nothing is. A little is kept back for repairs, which cannot be refused.
 func (b *Budget) scarcity(kind Kind) float64 {
 	most := float64(b.Most(kind))
 	left := float64(b.unspent(kind)) - float64(b.daily/512)
@@ -137,8 +139,9 @@ func (b *Budget) scarcity(kind Kind) float64 {
 // IsScarce reports whether one of this seat's lanes is being rationed.
 func (b *Budget) IsScarce(kind Kind) bool { return b.scarcity(kind) > 0 }
 
-// HoldsClaims reports whether the public's claims must wait for the seat to earn more. A claim's name is sealed and new, so a mob with
-// enough addresses passes the rule. The admission controller's fair queue then shares out what is earned, and sponsors have what is left.
+// HoldsClaims reports whether the public's claims must wait for the seat to earn more budget. Rests alone cannot slow
+// claims down: each has a new, sealed name, so a mob with enough addresses never has to rest. The admission
+// controller's fair queue then shares out what is earned, and sponsors have what is left.
 func (b *Budget) HoldsClaims() bool { return b.scarcity(Claims) > mostForSources }
 
 // grace is how many bytes of growth a rest is shortened by. The ledger grows in steps of one checkpoint, and a busy

@@ -8,7 +8,7 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// Marks is what a Clerk must know of the operator's updates ahead of the log.
+// Marks is what a Clerk must know of the updates that the operator has marked for the fast path.
 type Marks interface {
 	// Firsts counts the updates that it has marked first, and FirstsSettled reports whether the oldest so many are settled.
 	Firsts() uint64
@@ -19,7 +19,8 @@ type Marks interface {
 	AllSettled() bool
 }
 
-// A Clerk does one operator's share of rejoins and of the end of an epoch, by what it puts into that operator's reports.
+// A Clerk does one operator's part in rejoins and in ending an epoch. All that it does is to fill in that operator's
+// reports.
 type Clerk struct {
 	session *world.Session
 	marks   Marks

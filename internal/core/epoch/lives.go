@@ -115,7 +115,8 @@ func (e *Epoch) Grants(seat int, nonce [16]byte) bool {
 	return !e.Rejoining.Has(seat) && e.Rejoins[seat].Granted != 0 && e.Rejoins[seat].Nonce == nonce
 }
 
-// drainedWithin is the number of checkpoints in which nine honest operators drain, unless they have a backlog of repairs.
+// drainedWithin is the number of checkpoints within which nine honest operators finish draining for a rejoin, unless
+// they have a backlog of repairs.
 const drainedWithin = 3
 
 // Stalled reports whether a seat's rejoin has lacked nine drains for several checkpoints, although the log goes on.

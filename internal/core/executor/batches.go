@@ -9,8 +9,10 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// One forgery has every signature of its batch checked again alone, which more than doubles their cost. So a lane that has lately carried a forgery
-// has batches of its own, and cannot spoil those of the others. While its forgeries keep coming, no batch is tried for it at all. That changes the work done, and never a verdict.
+// Signatures are checked in batches, and one forgery forces every signature of its batch to be checked again alone,
+// which more than doubles their cost. So a lane that has lately carried a forgery gets batches of its own, and cannot
+// spoil those of the others. While its forgeries keep coming, its signatures are not batched at all. That changes the
+// work done, and never a verdict.
 
 const (
 	// verifiedTogether is about how many claims make one batch. A signature takes a tenth longer in a batch of 128.

@@ -8,9 +8,9 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// Clocks are how the operators agree on the time, although the executor reads no clock. Each report carries its author's, and at each
-// checkpoint the time is the median of all seats' newest. Four liars cannot move that past the honest operators' clocks.
-// No rule of safety rests on it.
+// Clocks are how the operators agree on the time, although the executor reads no clock. Each report carries its
+// author's clock, and at each checkpoint the agreed time is the median of all seats' newest. Four liars cannot move
+// that past the honest operators' clocks. No rule of safety rests on it.
 type Clocks struct {
 	// Time is that of the last checkpoint, in milliseconds since 1970. It is 0 until most seats have been heard.
 	Time  uint64

@@ -35,9 +35,9 @@ type subject struct {
 	since   uint64 // is 0 if the ledger has every release that they could follow
 }
 
-// decidedRaces holds some of the slots that a claim has lately lost. The claims of a race fall due in many blocks, and each block would
-// otherwise have its favourite's signatures checked until the winner had reached the ledger. A slot may be displaced by any other, which
-// costs only that work. It is safe for concurrent use.
+// decidedRaces caches some of the slots that a claim has lately lost. The claims of one race fall due in many blocks.
+// Without the cache, each of those blocks would check the signatures of its best claim, until the winner had reached
+// the ledger. A slot may be displaced by any other, which costs only that work. It is safe for concurrent use.
 type decidedRaces [1 << 12]atomic.Pointer[record.Slot]
 
 func (d *decidedRaces) place(slot record.Slot) *atomic.Pointer[record.Slot] {

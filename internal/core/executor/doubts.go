@@ -40,8 +40,9 @@ func (ex *Executor) needsLiars(j *job) bool {
 	return j.short && ex.caught != 0 && len(ex.columns[j.height]) >= sess.Size.Quorum() && sess.Reached(j.releasedAt+sess.Patience)
 }
 
-// mayDispel reports whether a liar has been caught whose shares may be the cause of a job's doubts. The openings then begin again without
-// those. One false column would otherwise need a path from every peer for every envelope, and the end of a draw has hundreds of thousands.
+// mayDispel reports whether a liar has been caught whose false shares may be why a job's envelopes are in doubt. They
+// are then opened again without that liar's shares. Otherwise one liar could force every peer to prove its share of
+// every envelope, and the end of a draw has hundreds of thousands.
 func (ex *Executor) mayDispel(j *job) bool { return len(j.doubtful) > 0 && j.without != ex.caught }
 
 type reply struct {
@@ -49,15 +50,17 @@ type reply struct {
 	shares []wire.ProvenShare
 }
 
-// One false column puts every envelope in doubt, and the paths of any one show who has sent it. Those of all would fill the links for seconds,
-// ahead of the shares of later blocks. So only firstPaths are asked for at once, and more for each envelope that really was misdealt.
+// One liar's false shares put every envelope of a block in doubt, and the paths for any one envelope show who has lied.
+// The paths for all of them would fill the links for seconds, ahead of the shares of later blocks. So paths are asked
+// for only firstPaths envelopes at once, and for pathsForAMisdeal more for each envelope that really was misdealt.
 const firstPaths, pathsForAMisdeal = 32, 32
 
 // provenShareBytes is about the size of a share with its path, in a message.
 const provenShareBytes = 150
 
-// askForPaths asks for the path of each share that has come of the first envelopes in doubt. The rest wait, since those may show
-// who has lied. It asks again after each Patience, since a request or its reply may have been lost.
+// askForPaths asks peers to prove their shares of the first envelopes in doubt, by their Merkle paths. The other
+// envelopes wait, since these may be enough to show who has lied. It asks again after each Patience, since a request or
+// its reply may have been lost.
 func (ex *Executor) askForPaths(j *job) {
 	sess := ex.session
 	if j.asked == nil {

@@ -212,7 +212,8 @@ func (ex *Executor) drawUpdates(j *job) {
 	}
 }
 
-// movesClaims reports whether releases get dates, so that a claim which is sent as version 1 can follow one.
+// movesClaims reports whether the rules give each release a date. A claim that is sent as version 1 can then become the
+// version after a release.
 func (ex *Executor) movesClaims() bool {
 	return ex.session.Roster.Rules.RecordFormat() == record.Format2
 }
@@ -230,7 +231,8 @@ func isNext(r *record.Record, newest cert.Leaf) bool {
 	return r.Version == newest.Slot.Version+1 && r.Prev == newest.Digest
 }
 
-// place returns the winner that a candidate makes as its name's next version, or nil if it cannot be that.
+// place makes a candidate its name's next version, and returns that as a winner. It returns nil if the candidate cannot
+// be that version.
 func (ex *Executor) place(j *job, c candidate) *winner {
 	isNext := ex.isStillNext(j, c) || ex.follows(c.Record)
 	switch isFirst := c.leaf.Slot.Version == 1; {

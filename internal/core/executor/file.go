@@ -91,8 +91,9 @@ func (ex *Executor) Shown(k *cert.CertifiedCheckpoint) {
 	}
 }
 
-// file takes the oldest checkpoint a step further. It waits for the operator's own signature as well as for nine, since the
-// ledger must never be at a checkpoint whose state is not durable.
+// file takes the oldest checkpoint a step further towards the ledger. It waits for the operator's own signature as well
+// as for nine, because that signature's frame stores the executor's state. The ledger must never be at a checkpoint
+// whose state is not durable.
 func (ex *Executor) file() {
 	if len(ex.filings) == 0 || ex.filings[0].busy {
 		return

@@ -25,8 +25,9 @@ const (
 
 func (p Phase) String() string { return [...]string{"open", "closed", "drawing", "paused"}[p] }
 
-// A Gate is the part of the executor's state that keeps the rules of a roster.Opening. It knows a bundle of claims by the price in its key.
-// Under a roster with no such rules nothing has a price, and the gate stays as its zero value.
+// A Gate is the part of the executor's state that keeps the rules of a roster.Opening. All that it knows of a bundle of
+// claims is the price in the bundle's key. Under a roster with no such rules nothing has a price, and the gate stays at
+// its zero value.
 type Gate struct {
 	Phase   Phase
 	Began   uint64 // the checkpoint at which the window began, moved on if it is extended
@@ -179,8 +180,9 @@ func (ex *Executor) InWindow() bool { return ex.Phase() == Drawing || ex.state.G
 // takes to be certified and reported. The span is long enough for a seat to bundle the change again within it.
 const leastLeftForChange, mostLeftForChange = 3, 5
 
-// PutsOffChanges reports whether a change of roster is to wait until the window is nearly over. No lookup or update is answered from when one
-// is certified until the epoch has ended, and no roster takes over in a window. See journal/bugs/change-in-a-window.md.
+// PutsOffChanges reports whether a change of roster must wait until a draw's window is nearly over. Once a change is
+// certified, no lookup or update is answered until the epoch has ended, and an epoch cannot end during a window. So a
+// change that came early in a window would stop both for the rest of it. See journal/bugs/change-in-a-window.md.
 func (ex *Executor) PutsOffChanges() bool {
 	length := uint64(ex.session.Roster.Rules.DrawCheckpoints)
 	left := ex.state.Gate.Began + length - ex.state.Ended

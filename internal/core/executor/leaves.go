@@ -5,8 +5,9 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// An update has its name looked up about ten times on its way through the core, and in a large ledger each of those would miss the
-// processor's caches, or wait for the disk. So the name's leaf is fetched once, beside the core, and remembered until the update has landed.
+// An update has its name looked up about ten times on its way through the core, and in a large ledger each of those
+// would miss the processor's caches, or wait for the disk. So the name's leaf is fetched once, off the loop, and
+// remembered until the update has landed.
 
 // A fetched is a name's leaf in the ledger, kept in memory.
 type fetched struct {

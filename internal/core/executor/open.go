@@ -156,7 +156,8 @@ func (ex *Executor) release(j *job) {
 		hands[i] = d.Hand
 	}
 	sess.Background(func() error {
-		// An operator that was behind has given no receipts for these, and may have a key exchange to make for every envelope.
+		// Do this in parallel. An operator that was behind has given no receipts for these envelopes, so it may have a
+		// key exchange to make for each.
 		parallel.Modestly(len(hands), j.items > drawnAtOnce, func(at int) { hands[at].Shares(ex.opener) })
 		j.openings, j.envelopes = make([]seal.Opening, 0, j.items), make([]lanes.Item, 0, j.items)
 		own.envelopes = make([]seal.Envelope, 0, j.items)
@@ -185,8 +186,8 @@ func (ex *Executor) believes(j *job, c column) bool { return !ex.caught.Has(c.se
 
 func (j *job) fits(c column) bool { return len(c.shares) == len(j.envelopes)*seal.ShareSize }
 
-// unseal gives a block's envelopes the columns and the paths that have come since it last did, and opens them if each then has enough.
-// Five honest operators have good shares of anything that is due, so liars can only make it wait for those.
+// unseal adds the shares and paths that have newly come for a block's envelopes, and opens the envelopes if each then
+// has enough. Five honest operators have good shares of anything that is due, so liars can only make it wait for those.
 func (ex *Executor) unseal(j *job, columns []column) {
 	disbelieved := func(c column) bool { return !ex.believes(j, c) }
 	all, news := slices.DeleteFunc(slices.Clone(columns), disbelieved), slices.DeleteFunc(slices.Clone(columns[j.tried:]), disbelieved)
@@ -260,7 +261,8 @@ func (j *job) inChunks(work func(first int, some []seal.Opening)) {
 	parallel.InTurn(j.height, len(chunks), len(chunks) > 1, func(i int) { work(i*together, chunks[i]) })
 }
 
-// read decrypts a block's envelopes, and draws its lot. The keys of void ones are left out, since operators may differ on those.
+// read decrypts a block's envelopes, and draws its lot from their keys. The keys of void envelopes are left out of the
+// lot, since operators may have computed different ones.
 func (ex *Executor) read(j *job) {
 	j.claims = make([]*record.Record, len(j.openings))
 	j.inChunks(func(first int, some []seal.Opening) { copy(j.claims[first:], ex.opener.Open(some)) })

@@ -81,7 +81,8 @@ func (r *Replay) begin() (*Executor, error) {
 	if current == nil && len(r.Blocks) > 0 {
 		return nil, cert.ErrUnknownRoster
 	}
-	// The last state of a roster names the next, whose change may be lost. Its bills and allowances are still wanted.
+	// A roster's last state names the next roster, whose change may have been lost. Replay it under the known roster
+	// anyway, since its bills and allowances are still wanted.
 	current = cmp.Or(current, v.Roster())
 	w := &world.World{Limits: r.Limits, Shard: k.Shard, Size: v.Size(), Verifier: v, Ledger: r.Ledger}
 	opener := seal.NewOpener(v.ID(), current, k.Shard, 0, record.KeyFromSeed([32]byte{})) // It unwraps no share.

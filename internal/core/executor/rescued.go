@@ -8,9 +8,9 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// Markers returns the records by which a rescue carries the state of a replayed executor over. Without them it would refill the seats'
-// allowances, lose the last bills, or begin an opening again.
-// The claims that wait for a draw are dropped, and their price is given back.
+// Markers returns the records by which a rescue carries the state of a replayed executor over. Without them the rescue
+// would refill the seats' allowances, lose the last bills, or begin an opening again. The claims that wait for a draw
+// are dropped, and their price is given back.
 func (ex *Executor) Markers(rescue frozen.Rescue) (markers []*record.Record, err error) {
 	v, g := ex.session.Verifier, &ex.state.Gate
 	debts, times := frozen.Debts(g.owed), frozen.Times{Agreed: ex.state.Clocks.Time, Filled: g.filled}

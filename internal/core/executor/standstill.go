@@ -8,9 +8,11 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// After most clocks have been a day ahead, the agreed time stands still for a day, and no seat would earn a claim. It cannot be put back, or
-// liars beside three wrong clocks could swing it to and fro, and earn a day each time. So under the revised rules the executor counts how far
-// nine clocks have each advanced meanwhile. Five of those are honest. See journal/bugs/clock-jump-stops-all-claims.md.
+// This file keeps allowances filling while the agreed time stands still. If most clocks have been a day ahead and are
+// then corrected, the agreed time waits for a day, and no seat would earn a claim meanwhile. It cannot be put back, or
+// liars and three wrong clocks could swing it to and fro, and earn a day each time. So under the revised rules the
+// executor counts how far nine clocks have each advanced during the standstill. Five of those are honest. See
+// journal/bugs/clock-jump-stops-all-claims.md.
 
 // A standstill counts how far the clocks have advanced while the agreed time was stuck ahead of them. It stays as its
 // zero value for as long as that has never happened.

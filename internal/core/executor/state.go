@@ -186,8 +186,8 @@ func (s *State) index() {
 	}
 }
 
-// A Due is some items of one bundle that have had their ninth good bit. Five honest operators among the holders have stored the
-// bundle, and have good shares of those items or have marked them good.
+// A Due is some items of one bundle that nine receipts have marked good. So five honest operators among the holders
+// have stored the bundle, and have good shares of those items or have found them valid.
 type Due struct {
 	Key     wire.BundleKey
 	Items   wire.Selection

@@ -33,7 +33,8 @@ func (p *proofs) quorumOf(item int) *cert.Quorum {
 	return q
 }
 
-// Certified is some updates that have been certified on the fast path together. It may be handed to one goroutine beside the core.
+// Certified is some updates that have been certified on the fast path together. It may be handed to one goroutine off
+// the loop.
 type Certified struct {
 	updates []*record.Record
 	items   wire.Selection // which of the updates are certified

@@ -49,8 +49,8 @@ type Names interface {
 
 // Marks holds what one operator has said of updates in one epoch.
 type Marks struct {
-	// Repairs gathers the updates that this operator must see into the log, because they may have been certified on the fast path.
-	// Certified gathers the updates that have been. The node takes both away.
+	// Repairs gathers the updates that this operator must get into the log, because they may have been certified on the
+	// fast path. Certified gathers the updates that are known to have been. The node takes both away.
 	Repairs   []Repair
 	Certified []*Certified
 	// TakenUp is the newest roster under which every shard is known to have certified a checkpoint. The node keeps it
@@ -322,7 +322,8 @@ func (ms *Marks) queueFirst(m *mark) {
 	m.turn, ms.unsettled = ms.turns, append(ms.unsettled, m)
 }
 
-// Firsts counts the updates that the operator has marked first, in this session or in the frames from which that began.
+// Firsts counts the updates that the operator has marked first, in this session or in the frames from which the session
+// began.
 func (ms *Marks) Firsts() uint64 { return ms.turns }
 
 // FirstsSettled reports whether the oldest count updates that the operator has marked first are all settled.
@@ -339,7 +340,8 @@ func (ms *Marks) FirstsSettled(count uint64) bool {
 // AwaitFirsts notes that a rejoin waits for the oldest count first marks to be settled.
 func (ms *Marks) AwaitFirsts(count uint64) { ms.awaited = count }
 
-// ComesAfterARejoin reports whether a rejoin is waiting, and an update was marked first too late to hold that up.
+// ComesAfterARejoin reports whether a peer's rejoin is waiting, and the operator marked an update first only after it
+// learnt of that. The rejoin need not wait for such an update to settle.
 func (ms *Marks) ComesAfterARejoin(update record.Digest) bool {
 	if ms.awaited == 0 {
 		return false
@@ -400,8 +402,8 @@ func (ms *Marks) forget(m *mark) {
 	}
 }
 
-// Check finds out, beside the core, whether each update is valid after a record that this operator holds. It gives nil for one
-// whose slot is settled, which is not worth checking.
+// Check finds out, off the loop, whether each update is valid after a record that this operator holds. It gives nil for
+// one whose slot is settled, which is not worth checking.
 func (ms *Marks) Check(updates []*record.Record, then func([]error)) {
 	ms.checkFrom(ms.session.Self, updates, then)
 }

@@ -106,8 +106,9 @@ func (ms *Marks) noteCertified(m *mark) {
 	ms.session.Counters.FastPath++
 }
 
-// Adopt takes a verified certificate from a peer. If that is a fast-path one of this epoch, five honest operators have checked its update. So an
-// operator that has missed the versions before can mark it good, and then check the next.
+// Adopt takes a verified certificate from a peer. A fast-path certificate of this epoch shows that five honest
+// operators have checked its update. So an operator that has missed the versions before can mark that update good
+// without them, and then check the next.
 func (ms *Marks) Adopt(c *cert.Certified) {
 	q := c.Certificate
 	if q == nil || q.Entry != cert.FastPathEntry(c.Record) || !ms.session.Owns(q.Members[0].Header) || !ms.mayMarkGood(c.Record) {

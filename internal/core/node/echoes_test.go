@@ -33,7 +33,7 @@ type echoChamber struct {
 	openers map[int]*seal.Opener
 	watch   func() time.Duration // by which the operator is timed
 
-	// The time that the operator's turns have taken, the longest of them, and what it has done beside the core.
+	// The time that the operator's turns have taken, the longest of them, and what it has done off the loop.
 	loop, longest, beside time.Duration
 }
 

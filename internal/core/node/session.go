@@ -124,7 +124,7 @@ func (n *Node) begin(state *executor.State, current *roster.Roster) {
 	n.roster.Store(current)
 	n.admission.Begin(&admission.Parts{Session: sess.Session, Lanes: sess.lanes, Executor: sess.executor, Marks: sess.marks})
 
-	// Until now the operator has ignored its peers, and they have had nothing from it.
+	// Until now the operator has ignored its peers and sent them nothing, so both sides need a retransmission.
 	sess.Live, w.Missed = n.peers.Where(sess.joined), w.Size.All()
 	n.peers.Begin()
 	w.Log.Info("live", "checkpoint", state.Ended, "epoch", sess.Epoch, "roster", current.Version(), "view", sess.log.View())
@@ -369,8 +369,9 @@ func floorBeyondEpoch(state *executor.State, frame uint64) uint64 {
 	return frame
 }
 
-// giveUp has each part forget what a checkpoint has made needless, but for what peers may need of the blocks above the horizon. It takes
-// the frame that holds the checkpoint's state, and returns the oldest that is still needed.
+// giveUp has each part forget what a checkpoint has made needless, except what peers may still need of the blocks above
+// the height horizon. frame is the one that holds the checkpoint's state. It returns the oldest frame that is still
+// needed.
 func (sess *session) giveUp(state *executor.State, frame, horizon uint64) (floor uint64) {
 	sess.log.Land(horizon)
 	sess.executor.Forget(horizon)

@@ -53,7 +53,7 @@ type pickup struct {
 	putOff []*Request // the requests that are left for later jobs, oldest first
 }
 
-// ShownAtOnce is how many paid requests one job answers at most, and how many others.
+// ShownAtOnce is the most paid requests that one background job answers, and also the most unpaid ones.
 const ShownAtOnce = 1024
 
 // warmedAtOnce is how many table entries are prefetched together. It is few enough to stay in the processor's cache.

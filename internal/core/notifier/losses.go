@@ -10,8 +10,9 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// A claimant who is shown only a rival's certificate must look the name up, which takes a round trip to nine
-// operators. Their word on the loss takes half of that, so the outcome is held back for it.
+// This file holds a loser's outcome back until nine operators have vouched for the loss. A claimant who is shown only a
+// rival's certificate must look the name up, to learn whether the rival still has it. That takes a round trip to nine
+// operators, and their signatures on the loss take half as long.
 
 type losses struct {
 	lossOf     lossIndex
@@ -69,8 +70,8 @@ func (ls *losses) ageLosers() {
 	})
 }
 
-// holdsForLoss reports whether a request is to wait for the proof of its loss. An operator that has just endorsed a
-// later version gives none, and liars may then give none either, so the wait has an end.
+// holdsForLoss reports whether a request should wait for the proof of its loss. The wait is bounded, since the proof
+// may never come: an operator that has just endorsed a later version does not vouch, and liars may then refuse too.
 func (b *board) holdsForLoss(r *Request) bool {
 	if r.Kind != Claim && r.Kind != Notice {
 		return false

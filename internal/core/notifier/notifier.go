@@ -27,8 +27,8 @@ type Request struct {
 	For  any
 	Slot record.Slot
 	Kind Kind
-	// Write is the identity of a claim's envelope. For the first client to bring an update it is the digest, and the request
-	// counts as Paid if that update is the one which is certified.
+	// Write is the identity of a claim's envelope. For an update it is the digest, but only for the first client to
+	// bring it. That request counts as Paid if its update is the one which is certified.
 	Write record.Digest
 	// Paid is set if the write has taken room in a lane. A stranger can make any number of other requests, and those go second.
 	Paid bool
@@ -42,8 +42,9 @@ type Kind uint8
 const (
 	// Watch is answered with the slot's record, or failing that the next version that has a certificate.
 	Watch Kind = iota
-	// Claim is for an envelope that has been opened. A claimant who is shown a recent version 1 of a rival's believes that it has
-	// lost, and makes no lookup. So if the name has moved on, and may even be free again, the answer is the newest version.
+	// Claim is for an envelope that has been opened. If the name has moved on, and may even be free again, it is
+	// answered with the newest version. A claimant who was shown a rival's recent version 1 would believe that it has
+	// lost, and make no lookup.
 	Claim
 	// Notice is answered as soon as there is an outcome, and no certificate is put together for it.
 	Notice
@@ -82,7 +83,8 @@ func New(w *world.World, reply func([]Reply)) *Notifier {
 	return &Notifier{world: w, reply: reply, board: newBoard(w), due: world.Never}
 }
 
-// Ask begins a wait. To ask again has the Notifier look again, as it must when the ledger has moved on without a Land.
+// Ask begins a wait for a request's outcome. Asking again makes the Notifier look again, which is needed if the ledger
+// has moved on without a Land.
 func (nf *Notifier) Ask(r *Request) { nf.asked = append(nf.asked, r) }
 
 // Withdraw ends a wait. Its reply may be on its way all the same.

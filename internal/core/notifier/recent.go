@@ -103,7 +103,8 @@ func (rs *recent) firstCertified(slot record.Slot) (found *version) {
 	return found
 }
 
-// certificateOf returns nil, and retires the version, if a client would refuse its certificate.
+// certificateOf returns a version's certificate. If a client would refuse that, it returns nil, and marks the version
+// as retired.
 func (b *board) certificateOf(v *version) *cert.Certified {
 	c := v.list.Certificate(v.index)
 	if v.retired = !b.currency.holds(b.verifier, c.Certificate); v.retired {

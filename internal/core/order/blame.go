@@ -20,7 +20,8 @@ type blame struct {
 	deafAt time.Duration
 }
 
-// lagsToShow is how many lags a leader is allowed at least to show a report: one to store its block, and one to spare.
+// lagsToShow is the least time that a leader is allowed to show a report, as a multiple of this operator's own lag:
+// once to store its block, and once to spare.
 const lagsToShow = 2
 
 // noteLag records a delay, such as a slow disk's, that any leader's blocks would have met too. It is capped, so that

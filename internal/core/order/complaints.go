@@ -44,8 +44,8 @@ func (l *Log) recentFalls() int { return max(l.falls-int((l.session.Now-l.entere
 
 func (l *Log) mostFalls() int { return mostDoublings * l.session.Size.OneHonest() }
 
-// doublings returns how often a leader's times are doubled at present. Four leaders in a row that fall may be liars,
-// but a fifth shows that the network or the machines are less steady than those times allow for.
+// doublings returns how often the timeouts for a leader are doubled at present. Four leaders in a row that fall may be
+// liars, but a fifth shows that the network or the machines are too unsteady for the usual timeouts.
 func (l *Log) doublings() int { return l.recentFalls() / l.session.Size.OneHonest() }
 
 // Patience returns how long the leader may now be silent.
@@ -166,9 +166,10 @@ func (l *Log) passesOver(view uint64) bool {
 	return count > int(sess.Size)/2
 }
 
-// mostAreUnhappy reports whether the operator should join its peers' complaints. A lying leader could otherwise stay by
-// serving one honest operator. It takes more than half of the seats, so that liars and two slow operators are too few.
-// Five must not be idlers, so that liars who hold the shard up gain no say by this.
+// mostAreUnhappy reports whether the operator should join its peers' complaints, although it has no ground of its own.
+// A lying leader could otherwise stay by serving one honest operator well. It takes more than half of the seats, so
+// that liars and two slow operators are too few. Five of them must not be idlers, so that liars who hold the shard up
+// gain no say by this.
 func (l *Log) mostAreUnhappy() bool {
 	size := l.session.Size
 	if l.session.Now < l.deafAt+l.session.Patience { // It may be reading old complaints, of a stall that is over.

@@ -60,7 +60,8 @@ func (l *Log) hasReportsAfter(parent Position) bool {
 	return false
 }
 
-// mayPropose reports whether the other operators would prepare more of a seat's reports now. Only a liar's backlog has to wait.
+// mayPropose reports whether the other operators would prepare a block with more of a seat's reports now. They refuse
+// reports beyond a rate, which only a liar's backlog exceeds.
 func (l *Log) mayPropose(seat int) bool {
 	return l.session.Reached(l.prepared[seat].Next(l.session.Patience))
 }

@@ -37,8 +37,8 @@ type probe struct {
 const (
 	probeEvery = 50 * time.Millisecond
 	maxProbes  = 64
-	// A leader dallies if it was tardy for more than this share of the time, in a moving average over tardySpan. A leader
-	// that is always tardy gets there in 1.7 s. One stall that the race forgives is not enough.
+	// A leader counts as dallying if it was tardy for more than mostTardy of the time, in a moving average over
+	// tardySpan. A leader that is always tardy gets there in 1.7 s. One short stall is not enough.
 	mostTardy, tardySpan = 1.0 / 8, 256 * probeEvery
 	// longestGap is the most time that one probe stands for, so that it takes at least four tardy probes to find that a
 	// leader dallies.

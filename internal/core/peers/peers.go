@@ -161,7 +161,8 @@ func (ps *Peers) Sight(h *cert.Header) {
 		return
 	}
 	p := &ps.peers[h.Seat]
-	// The roster comes first, so that nothing which an ousted liar has signed can pass for newer than its successor's.
+	// Compare the rosters first, so that nothing which a replaced liar has signed can pass for newer than its
+	// successor's batches.
 	if p.newest == nil || cmp.Or(cmp.Compare(h.Roster, p.newest.Roster), h.Compare(p.newest)) > 0 {
 		p.newest = h
 	}

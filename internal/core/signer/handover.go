@@ -10,7 +10,8 @@ import "github.com/ark-registry/ark/cert"
 // Nothing true is lost: all that the operator has endorsed is in its frames, from which it is sent again.
 func (s *Signer) Conclude(last cert.Entry) { s.last = &last }
 
-// Bars reports whether an entry is an endorsement that the operator may not give, since it has concluded its roster.
+// Bars reports whether an entry is an endorsement that the operator may no longer give, because it has signed its
+// roster's last checkpoint.
 func (s *Signer) Bars(e cert.Entry) bool {
 	endorses := e.Kind == cert.KindFastPath || e.Kind == cert.KindWinners || e.Kind == cert.KindCheckpoint
 	return s.last != nil && endorses && e != *s.last

@@ -11,7 +11,8 @@ func (s *Signer) Doubts(newest []cert.Leaf, known uint64) (doubts uint32) {
 	w.catchUp()
 	w.mu.RLock()
 	defer w.mu.RUnlock()
-	// An entry names the roster of its epoch, so a reader who has heard of a rescue or a change takes none.
+	// The entry will name the roster of its epoch, so a reader who has heard of a rescue or a change will not accept
+	// it.
 	if w.roster == 0 || w.roster < w.handover || w.floor > known {
 		return all
 	}

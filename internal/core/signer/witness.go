@@ -14,8 +14,9 @@ import (
 // A Witness knows what an operator must tell readers: the names for which it has endorsed something that an older checkpoint
 // lacks. It is safe for concurrent use, so a statement takes no turn of the node.
 type Witness struct {
-	// To index a record takes longer than the rest of endorsing it. So the core only adds it to the notes, and whoever is about to read
-	// the index catches up with those first. The locks are taken in the order in which they stand here.
+	// The core only adds each endorsed record to the notes, since indexing it takes longer than the rest of endorsing
+	// it. Whoever is about to read the index first catches up with the notes. The locks are taken in the order in which
+	// they stand here.
 	catchingUp sync.Mutex
 	noting     sync.Mutex
 	notes      []note
@@ -191,7 +192,8 @@ func (w *Witness) Land(checkpoint uint64, slots []record.Slot, remembered int) {
 	})
 	var oldest landing
 	w.mu.Lock()
-	// A checkpoint that adds nothing is not counted, or an idle registry would leave a mirror behind in a few seconds.
+	// Do not count a checkpoint that adds nothing. Only a few are kept, so on an idle registry a mirror would otherwise
+	// be too far behind within seconds.
 	if w.newest = checkpoint; len(slots) > 0 {
 		w.landings = append(w.landings, landing{checkpoint, slots})
 	}
@@ -243,8 +245,9 @@ func (w *Witness) fill(s *cert.Statement, q *cert.Question) (roster uint64, open
 	return w.roster, w.roster != 0 && s.Roster >= w.handover
 }
 
-// beyond returns the highest version that the operator has endorsed and a checkpoint lacks, among the names with a prefix, or 0.
-// The reader may have meant any of them, and a lower version would let it take an old record of that one for fresh.
+// beyond returns the highest version that the operator has endorsed and a checkpoint lacks, among all the names with a
+// prefix, or 0. It must be the highest, because the reader may have meant any of those names, and a lower version could
+// let an old record pass for fresh.
 func (w *Witness) beyond(checkpoint uint64, prefix cert.Prefix) (version uint64) {
 	if crowd.IsHorizon(prefix) {
 		return w.horizonBeyond(checkpoint)

@@ -5,7 +5,8 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// A Dealer is an Env that can do the work of World.Deal beside the core. That work is to copy every envelope once for each peer.
+// A Dealer is an Env that can do the work of World.Deal off the loop. That work is to copy every envelope once for each
+// peer.
 type Dealer interface {
 	SendDealt(to roster.Set, m *wire.Bundle)
 }

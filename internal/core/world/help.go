@@ -21,8 +21,8 @@ const (
 // MayHelp reports whether a peer can be sent more of what it has missed.
 func (w *World) MayHelp(seat int) bool { return w.Reached(w.help[seat].Next(w.FetchAfter)) }
 
-// MayProve is MayHelp for blocks and for the paths of shares. The peer's executor waits for those, and must ask again if it is not answered. So
-// they have a budget of their own, which copies and retransmissions cannot use up.
+// MayProve is like MayHelp, for blocks and for the paths of shares. The peer's executor waits for those, and must ask
+// again if it is not answered. So they have a budget of their own, which copies and retransmissions cannot use up.
 func (w *World) MayProve(seat int) bool { return w.Reached(w.proofs[seat].Next(2 * w.FetchAfter)) }
 
 // Prove sends a peer blocks or paths of shares, of about so many bytes, and counts them against the budget that
@@ -32,8 +32,9 @@ func (w *World) Prove(seat int, m wire.Message, bytes int) {
 	w.Send(One(seat), m)
 }
 
-// MayRetransmit is MayHelp for sending again all that matters. A peer that is behind keeps asking for that, and it can take all the
-// help there is. So it waits for longer than the copies and checkpoints do, without which the peer would stay behind for good.
+// MayRetransmit is like MayHelp, for a retransmission. A peer that is behind keeps asking for those, and they could
+// take all the help there is. So a retransmission yields to copies and checkpoints, without which the peer would stay
+// behind for good.
 func (w *World) MayRetransmit(seat int) bool {
 	return w.Reached(w.help[seat].Next(0)) && (!w.Rushing || w.Reached(w.rations[seat].Next(rationSaved*2/3)))
 }
@@ -50,7 +51,8 @@ func (w *World) Charge(seat, bytes int) {
 	w.Ration(seat, bytes)
 }
 
-// HelpWithCopy is Help for a copy of a bundle, which takes no ration. An operator that liars shun needs those for as long as they like.
+// HelpWithCopy is like Help, for a copy of a bundle, but is not charged to the peer's ration. If liars keep their
+// bundles from an operator, it needs copies for as long as they do so.
 func (w *World) HelpWithCopy(seat int, m *wire.Copy, bytes int) {
 	w.help[seat].Spend(w.Now, TimeFor(bytes, w.HelpBytes))
 	w.Send(One(seat), m)

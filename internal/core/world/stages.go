@@ -19,7 +19,7 @@ const (
 	Store
 	// Disk is the part of that which a sync of the write-ahead log takes.
 	Disk
-	// Return is how long work that has been done in the background, such as that, waits for the loop.
+	// Return is how long work that has been done in the background waits for the loop to take its result.
 	Return
 	// Core is how long a goroutine that could run waits for a core.
 	Core

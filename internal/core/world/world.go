@@ -25,11 +25,11 @@ const Never = time.Duration(math.MaxInt64)
 // An Env runs the core. The core's methods, and the functions that it hands over as "then", run one at a time. Each such
 // run is a turn. The node's Tick must be called soon after a turn, though several turns may share one call.
 type Env interface {
-	// Now is the time since some moment before the core was opened. It is above 0, and serves progress only.
+	// Now is the time since some moment before the core was opened. It is above 0. No rule of safety depends on it.
 	Now() time.Duration
 	// Send passes m to some peers, except those whose link is down.
 	Send(to roster.Set, m wire.Message)
-	// Go runs slow work beside the core, and then, in a turn of its own, the function that the work returned.
+	// Go runs slow work off the loop, and then, in a turn of its own, the function that the work returned.
 	Go(work func() (then func()))
 	// FetchPages adds to the ledger the pages of target that it lacks, and leaves its checkpoint as it is. It gives up, with no
 	// error, if no page has come for a while.
@@ -212,8 +212,8 @@ func (w *World) Accuse(e *cert.Evidence) {
 	}
 }
 
-// Background runs work beside the core, and afterwards the other function in a turn. An error from the work is a failure of
-// storage, and stops the core.
+// Background runs work off the loop, and afterwards the other function in a turn. An error from the work is a failure
+// of storage, and stops the core.
 func (w *World) Background(work func() error, then func()) {
 	w.env.Go(func() func() {
 		err := work()
@@ -286,8 +286,9 @@ func (sess *Session) File(work func() error, then func()) {
 	})
 }
 
-// JudgesClaims reports whether this release has the Unicode tables and the revision of the rules that the roster names. With others it could give a
-// name to another claim than its peers do, so it takes no part in claims. All else goes on, and so the roster can still be changed.
+// JudgesClaims reports whether this release has the Unicode tables and the revision of the rules that the roster names.
+// If not, it could pick other winners than its peers do, so it takes no part in claims. All else goes on, and so the
+// roster can still be changed.
 func (sess *Session) JudgesClaims() bool { return sess.Roster.Rules.Known() }
 
 // Owns reports whether a verified header was signed for this epoch.

@@ -77,8 +77,9 @@ func TestAttackByAHandoverInAnotherShard(t *testing.T) {
 	})
 }
 
-// A record has rotted in an operator's ledger, and is read beside the core, for a write that follows it. Whatever the operator has
-// stored by the time that it stops, it stands by after a restart, and that must agree with its peers and with itself.
+// A record has rotted in an operator's ledger, and is read off the loop, for a write that follows it. Whatever the
+// operator has stored by the time that it stops, it stands by after a restart, and that must agree with its peers and
+// with itself.
 func TestAttackOnReadsOfTheLedgerBesideTheCore(t *testing.T) {
 	t.Parallel()
 	for name, before := range map[string]func(w *world, claim *record.Record) *record.Record{

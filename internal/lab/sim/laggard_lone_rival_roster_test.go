@@ -60,7 +60,8 @@ func TestLaggardsThatHaveCertifiedALoneRivalTakeTheTrueChange(t *testing.T) {
 	})
 }
 
-// A server verifies a message beside the core, which may have gone over to the true change by the time that it receives it.
+// A server verifies a message off the loop, which may have gone over to the true change by the time that it receives
+// it.
 func TestAHeartbeatThatWasVerifiedUnderARivalCostsALaggardNothing(t *testing.T) {
 	playLoneRivals(t, func(t *testing.T, genuine, forged *world) {
 		laggard := forged.at(7)
