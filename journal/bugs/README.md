@@ -363,6 +363,7 @@ These are in the order of their names.
 | [unsent-release-is-sent-later](unsent-release-is-sent-later.md) | `ark submit` said that nothing was sent, and the next command sent it |
 | [unsent-tab-bills-a-repeat](unsent-tab-bills-a-repeat.md) | A seat that was killed with a bundle stored but unsent billed claims that another seat had billed |
 | [unshown-data-counts-as-seen](unshown-data-counts-as-seen.md) | `ark set` erased data that `ark bulk lookup` had not shown |
+| [untagged-claims-unbilled](untagged-claims-unbilled.md) | A lying seat could keep its claims off every statement |
 | [unwarranted-relay-stays-ready](unwarranted-relay-stays-ready.md) | A relay whose seat's key has been replaced stays ready |
 | [update-log-loosened](update-log-loosened.md) | The log did not name the type of a record that made an update unreadable |
 | [update-replayed](update-replayed.md) | A dynamic update that saved nothing could be replayed at a second server |
