@@ -7,7 +7,8 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// These calls are in the manual of release 95d457b7. Each is now a short way to make another.
+// These calls are documented in the manual of release 95d457b7, so they are kept. Each is now a shorthand for another
+// call.
 
 type optionsKey struct{}
 

@@ -33,7 +33,8 @@ func (c *Client) Renew(ctx context.Context, r *record.Record) (*cert.Certified, 
 	return c.reader.Renew(ctx, r)
 }
 
-// Certificate is Renew for whichever record is a version of a name. It comes with all the later versions, up to a fresh one.
+// Certificate is like Renew, but takes a name and a version number instead of a record. The certificate comes with all
+// the later versions, up to a fresh one.
 func (c *Client) Certificate(ctx context.Context, name string, version uint64) (*cert.Certified, error) {
 	if err := c.refuseFree(ctx, name, ErrNotCertified); err != nil {
 		return nil, err

@@ -61,8 +61,9 @@ func (e *RefusedError) Temporary() bool {
 	return e.RetryAfter > 0 || errors.Is(e, ErrClosed) || errors.Is(e, context.Canceled) || errors.Is(e, context.DeadlineExceeded)
 }
 
-// An UnknownError means that a record was sent and no certificate came back. One operator's vote can carry a write
-// through, so it may be saved even though others turned it away. It matches ErrOutcomeUnknown, and each of Reasons.
+// An UnknownError means that a record was sent and no certificate came back. One operator that has received a write can
+// get it certified, so the write may be saved even though others refused it. The error matches ErrOutcomeUnknown, and
+// each of Reasons.
 type UnknownError struct {
 	Reasons    []error       // why the wait ended, and what operators said; none of it is proven
 	RetryAfter time.Duration // 0 if no operator named a time

@@ -34,7 +34,8 @@ func (p *Pool) OpensAt() time.Time { return time.Unix(p.Verifier.Roster().Rules.
 // IsOpen reports whether a checkpoint has shown that the opening time has come.
 func (sh *Shard) IsOpen() bool { return !sh.AgreedTime().Before(sh.OpensAt()) }
 
-// UntilBell returns the time to the opening. It goes by this machine's clock only for a registry that is too new to have certified a time.
+// UntilBell returns how long it is until the registry opens for claims, by the operators' agreed time. It goes by this
+// machine's clock only for a registry that is too new to have certified a time.
 func (sh *Shard) UntilBell() time.Duration {
 	if !sh.KnowsTime() {
 		return time.Until(sh.OpensAt())

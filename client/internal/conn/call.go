@@ -63,8 +63,8 @@ func Call[Reply wire.Message](ctx context.Context, s *Server, request func(id ui
 	return reply, err
 }
 
-// repliesAreArriving reports whether more seats than can lie are in the middle of a message. Liars alone cannot bring that about by
-// sending slowly.
+// repliesAreArriving reports whether more than f seats are in the middle of sending a message. At least one of those is
+// honest, so liars cannot make it true by sending slowly.
 func (sh *Shard) repliesAreArriving() bool {
 	sending := 0
 	for _, s := range sh.Operators {

@@ -10,7 +10,7 @@ func (s *Server) compareRosters() {
 	s.beginComparison()
 }
 
-// beginComparison is compareRosters for a caller that holds s.mu. It reports whether there was anything to ask.
+// beginComparison is compareRosters for a caller that holds s.mu. It reports whether a request had to be sent.
 func (s *Server) beginComparison() (asked bool) {
 	if s.conn == nil || s.conn == s.comparedOn {
 		return false

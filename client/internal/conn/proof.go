@@ -59,7 +59,8 @@ func (sh *Shard) KeepProof(p *Proof) {
 	}
 }
 
-// wantsProof reports whether the shard is used for claims, and its proof is missing or due to be renewed.
+// wantsProof reports whether the shard is used for claims, and its proof that the roster is current is missing or due
+// to be renewed.
 func (sh *Shard) wantsProof() bool {
 	return sh.claiming.Load() && sh.proof.Load().LifeLeft(sh.Verifier.Roster(), time.Now()) < ProofLife/2
 }

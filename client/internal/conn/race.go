@@ -19,7 +19,8 @@ const (
 	maxMirrorsRaced, maxMirrorsSought = 16, 64
 	// mirrorsHeadStart is how long after the mirrors the operators join a race.
 	mirrorsHeadStart = 25 * time.Millisecond
-	// letDownLimit is how many operators may fail after winning a race, before one that has not failed is dialled outside any race.
+	// letDownLimit is how many operators may win a race to connect and then fail, before the Client dials, outside any
+	// race, an operator that has not failed. See reachOut.
 	letDownLimit = 4
 	// revisitEvery is how often a Client that is in use dials the servers that have failed it. They may be its nearest.
 	revisitEvery = 5 * time.Second
@@ -110,8 +111,8 @@ func shuffled(servers []*Server) []*Server {
 	return servers
 }
 
-// dialFew dials some servers at random, as far as the allowance goes. Those that have failed come last. Seats come before mirrors, since
-// only the word of five seats ends a request that is refused.
+// dialFew dials count servers at random, or as many as the Client's limit on dials permits. Servers that have failed
+// come last. Seats come before mirrors, since a refused request ends only when f+1 seats have refused it.
 func (c *Connector) dialFew(u Use, count int, now time.Time) {
 	order := shuffled(c.shard.Servers)
 	slices.SortStableFunc(order, func(a, b *Server) int {
@@ -154,8 +155,9 @@ func (c *Connector) Summon(servers []*Server) {
 	}
 }
 
-// reachOut dials an operator that cannot lose the race, if the winners keep failing. The nearest servers win every race, so liars
-// among them could otherwise take turns to win one and hang up, and no honest operator would ever be connected.
+// reachOut dials an operator outside any race, if the winners of races keep failing. The nearest servers win every
+// race. If those were liars, they could take turns to win and then hang up, and the Client would never connect to an
+// honest operator.
 func (c *Connector) reachOut(now time.Time) {
 	if c.letDowns < letDownLimit {
 		return
@@ -169,7 +171,8 @@ func (c *Connector) reachOut(now time.Time) {
 	}
 }
 
-// Revisit dials the servers that have failed, if it has not done so lately. It leaves half of the allowance for those that are needed.
+// Revisit dials the servers that have failed, unless it has done so lately. It uses only half of the Client's limit on
+// dials, and leaves the rest for dials that a request needs.
 func (c *Connector) Revisit(now time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

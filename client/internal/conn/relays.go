@@ -18,8 +18,9 @@ const (
 	// relayPatience is how long a relay has to take a TCP connection, and then to shake hands. It is far less than limits.ConnectTimeout,
 	// so that a write still reaches an operator in time if every relay is silent.
 	relayPatience = time.Second
-	// A handshake may take longer by handshakeTrips times what the TCP connection took. A Client whose own link or machine is slow would
-	// otherwise give up two handshakes that were nearly done, and then burden the operator with a third.
+	// A relay's handshake may exceed relayPatience by handshakeTrips times what the TCP connection took. Without that
+	// margin, a Client whose own link or machine is slow would give up two handshakes that were nearly done, and then
+	// burden the operator with a third.
 	handshakeTrips = 4
 	// returnTicks is how many pings apart a Client that has fallen back on an operator looks whether its relays have returned.
 	returnTicks = 6
@@ -50,7 +51,8 @@ func (r route) next(relays []string) route {
 	return randomRoute()
 }
 
-// relays returns the addresses that may stand in for the server. A sponsor proves its key to the operator itself, so that no relay can claim at its cost.
+// relays returns the addresses of the relays that may be dialled in place of the server. A sponsor uses none for the
+// seats that list it: it proves its key to the operator itself, so that no relay can spend the sponsor's quota.
 func (s *Server) relays() []string {
 	if s.Seat == NoSeat || s.Direct || s.isSponsoring() {
 		return nil

@@ -16,8 +16,8 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// Keys that have left the roster can tell a Client anything for as long as it has not heard of the change. This file has how the
-// news is sought, and what is thrown away when it comes.
+// Until a Client hears of a change of roster, the keys that have left the roster can make it believe anything. This
+// file has how the Client asks for news of such changes, and what it discards when the news comes.
 
 const (
 	// askAroundEvery is how often a Client that is in use asks one more seat, and one more mirror, for changes of roster.
@@ -47,8 +47,9 @@ func (p *Pool) judged(err error) {
 	}
 }
 
-// Reconsider is the one place where a Client drops what it holds on the word of an earlier roster. It returns the present era.
-// Every request calls it too, since a program can give changes to the Verifier directly.
+// Reconsider discards what the Client has accepted under an earlier roster, if the roster has changed, and returns the
+// present era. No other function does that. Every request calls it too, since a program can give changes to the
+// Verifier directly.
 func (p *Pool) Reconsider() *Era {
 	for {
 		past, newest := p.era.Load(), p.Verifier.Roster()
@@ -131,8 +132,9 @@ func (r *ration) take(pause time.Duration) (turn int, granted bool) {
 	return r.turns, true
 }
 
-// askAround asks the next seat and the next mirror for changes of roster, if it is time to. A Client that retired keys serve well has
-// no other cause to talk to anybody else, and would stay deceived for good.
+// askAround asks the next seat and the next mirror for changes of roster, if it is time to. Without it, a Client that
+// gets prompt answers from retired keys would have no reason to talk to any other server, and would stay deceived for
+// good.
 func (sh *Shard) askAround() {
 	turn, due := sh.askingAround.take(askAroundEvery)
 	if !due {

@@ -168,7 +168,7 @@ func (s *Server) take(m wire.Message) {
 	}
 }
 
-// checkSeat hangs up if the seat has gone to another key. The next attempt reaches the newcomer.
+// checkSeat hangs up if the seat has gone to another key. The next dial then reaches the seat's new operator.
 func (s *Server) checkSeat() {
 	if conn, _ := s.State(); conn != nil && s.Seat != NoSeat && !conn.Remote().Serves(s.Shard.Verifier.Roster().Operators[s.Seat].Key) {
 		conn.Close()
@@ -351,7 +351,8 @@ func (s *Server) receive(m wire.Message) (err error) {
 	return err
 }
 
-// full takes a server's word that it has no place for this connection. It counts as overloaded, and is left alone meanwhile.
+// full handles a server's refusal of this connection for lack of room. The server counts as overloaded, and is not
+// dialled again until retryAfter has passed.
 func (s *Server) full(retryAfter time.Duration) {
 	now, refusal := time.Now(), &wire.Refusal{Reason: wire.Overloaded, RetryMS: int(retryAfter.Milliseconds())}
 	until := now.Add(fault.RetryTime(refusal))

@@ -25,8 +25,9 @@ func AwaitingNews(ctx context.Context, may bool) context.Context {
 	return context.WithValue(ctx, awaitsNewsKey{}, may)
 }
 
-// AwaitNews is for a read that has run out of time. A new connection brings the changes of roster ahead of any answer, so it waits while
-// those are arriving, and reports whether the read is worth making again. Only a caller that has set a deadline is kept waiting.
+// AwaitNews is called when a read has run out of time. On a new connection the changes of roster arrive ahead of any
+// answer, and may be what held the read up. So AwaitNews waits while they are arriving, and reports whether the read is
+// worth making again. Only a caller that has set a deadline is kept waiting.
 func (p *Pool) AwaitNews(ctx context.Context) (waited bool) {
 	_, isBounded := ctx.Deadline()
 	for isBounded && ctx.Value(awaitsNewsKey{}) != false && slices.ContainsFunc(p.Shards, (*Shard).newsIsArriving) {
@@ -38,8 +39,8 @@ func (p *Pool) AwaitNews(ctx context.Context) (waited bool) {
 	return waited
 }
 
-// newsIsArriving reports whether more seats than can lie are in the middle of a connection's first message. Liars alone must not be able
-// to hold a refusal back.
+// newsIsArriving reports whether more than f seats are in the middle of a connection's first message, which has the
+// changes of roster. With a lower count, liars could delay a refusal by sending slowly.
 func (sh *Shard) newsIsArriving() bool {
 	isSending := func(s *Server) bool {
 		shared, _ := s.State()
@@ -80,8 +81,8 @@ func (s *Server) Arrived() int64 {
 	return transport.Arrived(conn)
 }
 
-// Dismiss stops a reply that nobody waits for. Only hanging up can do that, so it does nothing while the server owes another. The server
-// does not count as having failed.
+// Dismiss stops the download of a reply that nobody waits for any more. The only way is to hang up, so Dismiss does
+// nothing while another reply is awaited on the connection. The server does not count as having failed.
 func (s *Server) Dismiss() {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -15,7 +15,8 @@ const (
 	sweepPause = 400 * time.Millisecond
 )
 
-// A sweep asks every seat once for changes of roster. askAround alone would take minutes to come to the one honest seat among retired ones.
+// A sweep asks every seat once for changes of roster. If most seats' keys are retired, askAround alone would take
+// minutes to reach the one honest seat.
 type sweep struct {
 	firstRead atomic.Pointer[time.Time]
 	begun     atomic.Bool

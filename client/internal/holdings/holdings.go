@@ -59,8 +59,9 @@ func (fd *Finder) namesOf(ctx context.Context, key record.PublicKey, maxGiven in
 		s.indexes = append(s.indexes, indexes(sh))
 	}
 	var err error
-	// A given name moves to the other list when the key signs for it. If that happened between the two readings, the name would be in
-	// neither, so the signed names are read once more. They also come first, so that junk cannot use up the caller's time before them.
+	// A name moves from the mirror's list of given names to its list of signed names when the key signs for it. If that
+	// happened between the readings of the two lists, the name would be missed, so the signed names are read a second
+	// time. They are also read first, so that a flood of given names cannot use up the caller's time.
 	for _, given := range []bool{false, true, false} {
 		for _, sh := range fd.reader.Shards {
 			err = cmp.Or(err, s.read(ctx, sh, given, maxGiven))

@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	// maxSignedPages is how many pages of a name's history are searched for a key's signature. Its other owners choose how long that is.
+	// maxSignedPages is how many pages of a name's history are searched for a key's signature. A limit is needed
+	// because the name's other owners can make the history as long as they like.
 	maxSignedPages = 4
 	// maxSignedWalks is how many histories are searched at once.
 	maxSignedWalks = 32

@@ -49,7 +49,7 @@ func (r *reads) turnedAway(a *ask, m *wire.Refusal, now time.Time, then *async.C
 	r.backUp(a)
 }
 
-// Full takes a server's word that it has no place for the connection until a time.
+// Full handles a server's notice that it has no room for the connection until the given time.
 func (r *reads) Full(s *conn.Server, until time.Time) {
 	r.locked(func(*async.Callbacks) { r.standing(s).refused(until, true) })
 }

@@ -70,7 +70,8 @@ func (r *reads) panel(liars roster.Set, now time.Time) (ways []*conn.Server) {
 // sure that there is such an ask, it asks the panel for a hash that no name has, which no write can hold up.
 type trial struct {
 	query
-	// limit is a quarter of the late lookup's time, so that the trial and the lookup both fit into the half that is left.
+	// limit is the time allowed for the trial: a quarter of the late lookup's time. Half of that time is gone, and both
+	// the trial and the lookup must fit into the rest.
 	limit time.Duration
 	// sample is the late lookup's query, if its caller still waits. It goes to the panel whatever comes of the trial.
 	sample *query

@@ -137,7 +137,8 @@ func (r *reads) changes(ctx context.Context, from place) (step, error) {
 	k := horizon.answer.Checkpoint
 	under, lost := trust.RosterOf(r.Verifier, k), &fault.RefusedError{Reason: fmt.Errorf("%w: shard %d has other pages", fault.ErrCursorLost, r.Number)}
 	switch {
-	// Another server may have been a moment ahead of this one. But a later roster has fewer pages only if some were given up.
+	// A checkpoint with fewer pages than the cursor is normal under the same roster: the cursor's server may have been
+	// a moment ahead. Under a later roster it means that pages were given up.
 	case k.Pages < from.pages && under > from.roster, k.Pages == from.pages && k.LogRoot != from.root:
 		return step{}, lost
 	case k.Pages <= from.pages:

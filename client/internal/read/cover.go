@@ -16,7 +16,8 @@ import (
 // looked up together with all the others of its branch that might be released. Those names are its "cover".
 
 const (
-	// maxCover is twice the largest usual branch. Anyone can crowd a branch with names, and must not make its lookups endless.
+	// maxCover is twice the size of the largest usual branch. Anyone can fill a branch with names, and without a limit
+	// could make its lookups endless.
 	maxCover = 512
 	// firstPart is how many names of a cover are looked up first. The largest records take half a second at 256 kbit/s.
 	firstPart = 4

@@ -69,8 +69,8 @@ func (s *sights) isClaimed(hash record.NameHash) bool {
 
 // glance returns a name's branch, as of whichever checkpoint a server has.
 func (r *reads) glance(ctx context.Context, hash record.NameHash) (*sight, error) {
-	// The server that says how large the tree is must also send the branch. A liar could otherwise have an honest one
-	// asked for the whole tree.
+	// The branch is fetched from the same server that said how large the tree is. Otherwise a liar could understate the
+	// size, and the Client would ask an honest server for the whole tree.
 	fetch := func(ctx context.Context, server *conn.Server) (*sight, error) {
 		sized, err := subtreesAt(ctx, server, nil, r.lately())
 		if err != nil {

@@ -126,8 +126,9 @@ func (h *health) refused(until time.Time, overloaded bool) {
 // lost notes that the connection has broken.
 func (h *health) lost() { h.raced = 0 }
 
-// strike bans the server for some time. Bans do not grow, since whoever can delay the way to an honest server can have it outrun again and
-// again, and the reader must return to it soon after that has stopped.
+// strike bans the server for the given length of time. Repeated bans do not get longer. An attacker who can delay an
+// honest server's packets can get it banned again and again, and the reader must return to that server soon after the
+// attack stops.
 func (h *health) strike(now time.Time, length time.Duration) {
 	h.raced, h.usual = 0, 0
 	if until := now.Add(length); until.After(h.bannedUntil) {

@@ -67,7 +67,8 @@ func footprint(records []*record.Record) (bytes int64) {
 	return bytes
 }
 
-// versions returns a name's records from version oldest up to newest, which is trusted: the hash links prove the rest.
+// versions returns a name's records from version oldest up to newest. The caller already trusts newest, and the hash
+// links prove the earlier records.
 func (rd *Reader) versions(ctx context.Context, oldest uint64, newest *record.Record) ([]*record.Record, error) {
 	chain := []*record.Record{newest}
 	var held int64

@@ -52,8 +52,8 @@ type lookup struct {
 	next  *lookup // for the same name, in the same query
 }
 
-// A query is the lookups of one name that had begun when it was first asked for. Later ones never join, since the nonce
-// has to be drawn after they began.
+// A query groups the lookups of one name that had begun when the name was first asked for. A later lookup never joins
+// it: an answer is fresh for a lookup only if its nonce was drawn after the lookup began.
 type query struct {
 	first      *lookup
 	answeredAt time.Time

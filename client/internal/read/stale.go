@@ -84,7 +84,8 @@ func peekAll(ctx context.Context, sh *conn.Shard, servers []*conn.Server, name s
 		return result, err
 	})
 	if retired.Load() {
-		// Any liar can show checkpoint 0, in which the name has not been claimed. It must not be left as the only answer.
+		// Any liar can show checkpoint 0, in which no name has been claimed. So such results are dropped, or one could
+		// end up as the only answer.
 		results = slices.DeleteFunc(results, func(r *Result) bool { return r.answer.Checkpoint.Number == 0 })
 		if len(results) == 0 {
 			results = old.agreed

@@ -151,7 +151,8 @@ func (r *reads) abandon(s *conn.Server) {
 	}
 }
 
-// forget drops an ask. It lets go of its queries, or they and their asks would form a chain for as long as an overload lasts.
+// forget drops an ask, and clears its references to its queries. Otherwise asks and queries would keep each other in
+// memory, in a chain that grows for as long as an overload lasts.
 func (r *reads) forget(a *ask) {
 	delete(r.asks, a.ID)
 	clear(a.queries)

@@ -25,7 +25,8 @@ import (
 // first: once a walk has used half of its time it goes to the panel, whatever is arriving.
 
 const (
-	// defaultTime is the time of which a walk may use half, if its caller has set no deadline.
+	// defaultTime stands in for the time to the deadline if a walk's caller has set none. A walk may use half of that
+	// time.
 	defaultTime = time.Minute
 	// stalledAfter is how long a walk may bring neither a whole page nor bytes of one, before it goes to the panel.
 	stalledAfter = limits.LookupTimeout / 2

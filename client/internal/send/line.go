@@ -8,9 +8,10 @@ import (
 	"github.com/ark-registry/ark/client/internal/async"
 )
 
-// A write that full seats have refused backs off, and each place that a seat frees meanwhile would go to this Client's newest write. Under a
-// lasting load the oldest would starve. So the writes whose callers wait stand in a line, and one whose turn has come changes places with the
-// first. No more is sent than without the line. See journal/bugs/oldest-write-starves.md.
+// A write that overloaded seats have refused backs off. Meanwhile each place that a seat frees would go to this
+// Client's newest write, so under lasting load the oldest would starve. To prevent that, the writes whose callers are
+// waiting form a line, and a write that is due to be sent gives its turn to the first in line. The Client sends no more
+// than it would without the line. See journal/bugs/oldest-write-starves.md.
 
 // A line holds the patient writes of one kind that full seats have refused, oldest first. A write that has since found
 // room is dropped when it reaches the head.

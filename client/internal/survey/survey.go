@@ -66,8 +66,9 @@ func (sv *Surveyor) Status(ctx context.Context) []Status {
 	return accounts
 }
 
-// markCutOff corrects the state of each operator of a shard that hears from no quorum, although a quorum is live. Its votes count
-// for nothing, but it cannot tell that from an outage of the others, and so calls itself live.
+// markCutOff corrects the state of each operator that hears from no quorum of its shard, although a quorum is live.
+// Such an operator's votes count for nothing. It still calls itself live, because it cannot tell being cut off from an
+// outage of the others.
 func markCutOff(shard []Status, size roster.Size) {
 	var live []*Status
 	for i := range shard {

@@ -148,9 +148,11 @@ func (cl *claim) conclude(ctx context.Context, shown *cert.Certified) (*Outcome,
 	if isOwn := !cl.isRetry && shown.Record.SameRequest(first); isOwn && cl.isTelling(first) && cl.Stands(shown) {
 		return &Outcome{Certified: shown}, nil
 	}
-	// The certificate may be of any age. Only the proof of a loss, or a lookup, says who has the name now.
+	// The certificate may be of any age, so it does not show who has the name now. Only the proof that comes with a
+	// loss, or a lookup, shows that.
 	outcome, err := cl.pursue(ctx, func() (*cert.Certified, error) { return cl.newest(ctx, shown) })
-	// Only the winner's first certificate states the lot of a draw, and a quick edit must not keep that from the losers.
+	// Only the certificate of the winner's version 1 states the lot of a draw. If the winner has already edited the
+	// name, the losers must still be shown that certificate.
 	if lost, ok := errors.AsType[*fault.LostError](err); ok && cl.isRival(shown) && cl.Stands(shown) && lost.Certified.Record.Owner.Equal(shown.Record.Owner) {
 		return nil, &fault.LostError{Certified: shown, Loser: first}
 	}
@@ -191,7 +193,8 @@ type claim struct {
 
 func (wr *Writer) newClaim(wanted record.Content, keys []record.Signer) (_ *claim, err error) {
 	wanted.Name, err = record.Canonical(wanted.Name)
-	// The check of a key costs more than a signature, and one that was made from its secret here needs none.
+	// Checking that a public key is valid costs more than a signature. A key that was derived from its secret in this
+	// process needs no check, so only the others are checked.
 	foreign := slices.DeleteFunc(slices.Clone(wanted.Owner.Keys), func(public record.PublicKey) bool {
 		return slices.ContainsFunc(keys, func(key record.Signer) bool { return isSecret(key) && key.Public() == public })
 	})
@@ -257,8 +260,9 @@ func (cl *claim) pursue(ctx context.Context, newest func() (*cert.Certified, err
 		} else if again, err = cl.signAfter(ctx, now); err != nil {
 			return nil, err
 		}
-		// The name was free during this call, so whichever record has the next version got it during this call too. That does not
-		// follow if the roster has changed since the lookup, for retired keys may have passed an old release off as the newest version.
+		// The name was free at some moment during this call, so whichever record has the next version also got it
+		// during this call. That does not follow if the roster has changed since the lookup: retired keys may have
+		// passed off an old release as the newest version.
 		outcome, err := cl.saveOwn(ctx, now, again)
 		if _, refused := errors.AsType[*fault.RefusedError](err); refused && isOpen && !errors.Is(err, record.ErrBadSignature) {
 			return nil, fault.Undetermined("it has been sent once, and could not be sent again", err)

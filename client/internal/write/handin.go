@@ -163,7 +163,8 @@ func (wr *Writer) newestByShard(all []*cert.Certified) [][]*cert.Certified {
 		if q == nil || len(q.Members) == 0 {
 			return new(cert.Header)
 		}
-		// An operator numbers its batches from 1 in each epoch, and all sign at much the same rate.
+		// An operator numbers its batches from 1 in each epoch, and all operators sign at much the same rate. So batch
+		// numbers order certificates roughly by time.
 		byNumber := func(m, n cert.Member) int { return cmp.Compare(m.Header.Number, n.Header.Number) }
 		return slices.MaxFunc(q.Members, byNumber).Header
 	}

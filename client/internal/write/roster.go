@@ -34,7 +34,8 @@ func (wr *Writer) ReviseWithout(ctx context.Context, r *record.Record, seats ros
 	return wr.saveRoster(ctx, r, waiver{excused: seats})
 }
 
-// A waiver is what the submitter of a change of roster answers for, so that it is not checked.
+// A waiver lists the checks of a change of roster that are skipped, because the submitter takes responsibility for
+// them.
 type waiver struct {
 	handover bool       // the seat that changes hands stays live
 	excused  roster.Set // these seats need not be able to run the new revision
@@ -82,8 +83,9 @@ func (wr *Writer) changeRoster(ctx context.Context, r *record.Record, waived wai
 	return wr.judge(ctx, r, shown, nil)
 }
 
-// inEveryShard asks all shards at once, and returns the error of the first that has one. In turn, a distant client's round trips would
-// add up to more than its patience, and one slow shard would be blamed on those after it.
+// inEveryShard asks all shards at once, and returns the error of the first that has one. If it asked them in turn, a
+// distant client's round trips would add up to more than its time limit, and the shards after a slow one would be
+// blamed for its delay.
 func (wr *Writer) inEveryShard(ask func(*conn.Shard) error) error {
 	errs := make([]error, len(wr.Shards))
 	var asking sync.WaitGroup

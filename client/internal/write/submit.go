@@ -160,8 +160,9 @@ func (wr *Writer) decide(ctx context.Context, prev, r *record.Record, patient bo
 	return wr.deliver(ctx, r, now.Record.Free(), patient)
 }
 
-// deliver sends a record. A quorum of seats may say that they know no version before it although one is certified: they are asked one after
-// another, and each may just have restarted, and be executing its log again. So a patient caller gives up only if a fresh lookup agrees.
+// deliver sends a record. A quorum of seats may say that they know no version before it, although that version is
+// certified: they are asked one after another, and each may just have restarted and be executing its log again. So for
+// a patient caller, deliver gives up only if a fresh lookup agrees that the version is missing.
 func (wr *Writer) deliver(ctx context.Context, r *record.Record, isClaim, patient bool) (*cert.Certified, error) {
 	for attempt := 0; ; attempt++ {
 		shown, err := wr.sender.Deliver(ctx, undated(r), isClaim, patient)

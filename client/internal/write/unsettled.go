@@ -6,14 +6,16 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// unsettled holds the records of the new claims that have ended with no outcome. A caller that tries again is given
-// those. A new record would take the name back, if one of them has been saved and the owner has released it since.
+// unsettled holds the records of new claims that have ended with no outcome. A caller that tries again reuses those
+// records instead of signing a new one. If one of them was saved and the owner has released the name since, a new
+// record would take the name back.
 type unsettled struct {
 	mu     sync.Mutex
 	byName map[string][]*record.Record
 }
 
-// mostUnsettled bounds the names, at some 50 MB. A caller that leaves more without an outcome must use Repeated.
+// mostUnsettled bounds the names in unsettled, to about 50 MB. A caller that leaves more claims without an outcome must
+// use Options.Repeated.
 const mostUnsettled = 1 << 16
 
 // of returns the records that an earlier call signed for the same claim, beginning with version 1.
