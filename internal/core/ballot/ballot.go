@@ -1,4 +1,4 @@
-// Package ballot gathers what operators say about one subject, until nine agree.
+// Package ballot counts the operators' votes on one subject, until a quorum of them agree.
 package ballot
 
 import (
@@ -33,8 +33,8 @@ type Box struct {
 	votes  []cert.Signed
 }
 
-// Add counts a vote, and reports whether it completed the quorum. If its seat has said otherwise before, Add returns the
-// evidence of that.
+// Add counts a vote, and reports whether it completed the quorum. If the same seat has voted differently before, Add
+// returns the two votes as evidence against it.
 func (b *Box) Add(v Vote, size roster.Size) (completed bool, _ *cert.Evidence) {
 	if b.Quorum != nil {
 		b.voters = b.voters.With(v.Seat())
@@ -57,7 +57,8 @@ func (b *Box) Add(v Vote, size roster.Size) (completed bool, _ *cert.Evidence) {
 // Has reports whether a seat has voted.
 func (b *Box) Has(seat int) bool { return b.voters.Has(seat) }
 
-// Assemble returns a quorum for an entry out of the votes of distinct seats, or nil if too few of them say that entry.
+// Assemble builds a quorum for entry e out of the votes of distinct seats. It returns nil if too few of the votes are
+// for e.
 func Assemble(votes []cert.Signed, e cert.Entry, size roster.Size) *cert.Quorum {
 	if len(votes) < size.Quorum() {
 		return nil

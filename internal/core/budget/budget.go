@@ -109,7 +109,7 @@ func (b *Budget) Checkpoint(now uint64, claimsWait bool) {
 // Most returns what a lane can save up, or 0 if nothing is bounded.
 func (b *Budget) Most(kind Kind) int64 { return int64(b.daily / savedPart[kind]) }
 
-// Left returns what a lane may add now. It is below 0 if the lane is overdrawn.
+// Left returns how many bytes a lane may add to the ledger now. It is below 0 if the lane is overdrawn.
 func (b *Budget) Left(seat int, kind Kind) int64 {
 	return b.Most(kind) - int64(b.debts.owed[seat][kind])
 }
@@ -117,7 +117,8 @@ func (b *Budget) Left(seat int, kind Kind) int64 {
 // Overdrawn reports whether a bundle's lane has added more than its budget.
 func (b *Budget) Overdrawn(m *wire.Bundle) bool { return b.Left(m.Seat, kindOf(m)) < 0 }
 
-// unspent returns what one of this seat's lanes will have left once the executor has charged what it has sent.
+// unspent returns the budget that one of this seat's lanes will have left, once the executor has charged it for the
+// bundles already sent.
 func (b *Budget) unspent(kind Kind) int64 {
 	return b.Left(b.self, kind) - int64(b.sent[0][kind]+b.sent[1][kind])
 }

@@ -5,8 +5,9 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// Debts are what each lane has added to the ledger in an epoch, less what time has repaid. They are part of the executor's state, so every
-// operator has the same, and neither a restart nor a lost disk forgives any.
+// Debts are the bytes that each lane has added to the ledger in an epoch, less the budget that it has earned with time.
+// They are part of the executor's state, so every operator has the same debts, and neither a restart nor a lost disk
+// clears them.
 type Debts struct {
 	repaidAt uint64 // in seconds, by the clock of the executor; 0 until the first checkpoint
 	owed     [roster.MaxSeats][Kinds]uint64

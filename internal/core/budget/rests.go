@@ -2,7 +2,8 @@ package budget
 
 import "maps"
 
-// mostSources bounds the memory of one lane's rests. Beyond it every source is new again.
+// mostSources bounds how many sources one lane's rests remember. Beyond it they are all forgotten, and every source
+// counts as new.
 const mostSources = 1 << 17
 
 // rests holds the sources that have lately written while a budget was scarce.

@@ -45,7 +45,7 @@ type Sent struct {
 	Message wire.Message
 }
 
-// New returns the world of the operator in a seat, in which all its peers take part.
+// New returns a Rig for the operator in a seat, with all its peers taking part.
 func New(t testing.TB, seat int) *Rig {
 	r := &Rig{t: t, clock: time.Second, Owner: record.KeyFromSeed([32]byte{1})}
 	var operators []roster.Operator
@@ -114,7 +114,7 @@ func (r *Rig) WorkOnce() {
 	}
 }
 
-// StartWork does the oldest piece of background work, and returns the turn that takes its result.
+// StartWork does the oldest piece of background work, and returns a function that runs the turn which takes its result.
 func (r *Rig) StartWork() (finish func()) {
 	work := r.work[0]
 	r.work = r.work[1:]

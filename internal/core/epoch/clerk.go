@@ -10,7 +10,8 @@ import (
 
 // Marks is what a Clerk must know of the updates that the operator has marked for the fast path.
 type Marks interface {
-	// Firsts counts the updates that it has marked first, and FirstsSettled reports whether the oldest so many are settled.
+	// Firsts counts the updates that the operator has marked first. FirstsSettled reports whether a given number of
+	// them, from the oldest, are settled.
 	Firsts() uint64
 	FirstsSettled(count uint64) bool
 	// AwaitFirsts says how many of those updates the oldest rejoin is waiting for, or 0.
@@ -62,8 +63,8 @@ func NewClerk(sess *world.Session, e *Epoch, marks Marks, frames []*signer.Frame
 	return c
 }
 
-// Done reports whether the operator has said that it is done, and so must endorse nothing more on the fast path. After a restart it may have
-// said so in blocks that it has yet to execute again.
+// Done reports whether the operator has told its peers that it is done with the epoch. It must then endorse nothing
+// more on the fast path. After a restart it may have said so in blocks that it has yet to execute again.
 func (c *Clerk) Done() bool { return c.closed }
 
 // Lives returns the newest life of each seat that the operator has ever known, including those in e.
@@ -87,7 +88,8 @@ func (c *Clerk) isLeftOut(e *Epoch) bool {
 	return c.Asking != nil && *c.Asking != last.Nonce && last.Life < cert.LastLife
 }
 
-// Fill puts into a report what the operator has to say about lives and the epoch, and reports whether any of that is news.
+// Fill adds to a report what the operator has to say about lives and about ending the epoch. It returns whether any of
+// that is new.
 func (c *Clerk) Fill(r *wire.Report, e *Epoch) bool {
 	sess := c.session
 	r.Rejoins, r.Lives = world.Take(&c.rejoins), c.Lives(e)

@@ -42,7 +42,8 @@ func (e *Epoch) CodeRations(c *codec.Codec) {
 	}
 }
 
-// beginLives gives a life to each request that is waiting. An epoch that is due to end still does, since some have said that they are done.
+// beginLives gives a life to each request to rejoin that is waiting. An epoch that is due to end still ends, since some
+// operators have already said that they are done with it.
 func (e *Epoch) beginLives() {
 	e.Legacy = Legacy{HasLives: true, Due: e.Due}
 	for seat := range e.Rejoining.Seats() {
@@ -78,7 +79,7 @@ func (r Ration) usedBy(now Moment) uint8 {
 	return r.Used
 }
 
-// wait returns how many checkpoints an epoch must have had, before it ends for a seat.
+// wait returns how many checkpoints an epoch must have had, before a seat's request to rejoin may end it.
 func (e *Epoch) wait(seat int, now Moment, gap uint64) uint64 {
 	var byAll uint8
 	for _, r := range e.Rations {

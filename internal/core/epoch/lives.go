@@ -18,7 +18,7 @@ import (
 // The request is granted once the life has begun and nine have drained. The old life can have endorsed an update only on nine firsts
 // that did not know of its end. One of those is from an honest operator that has drained, so the update's slot is settled.
 
-// A Rejoin is a request that has been accepted, with what is kept of the seat's earlier ones.
+// A Rejoin is a seat's latest accepted request to rejoin, with what is remembered of its earlier requests.
 type Rejoin struct {
 	Nonce   [16]byte
 	Life    cert.Life  // the life that it has been given, or 0 if the request is from an earlier epoch
@@ -33,7 +33,8 @@ type Rejoin struct {
 	GrantedLife cert.Life
 }
 
-// A Boot names one boot of one machine. A request's nonce begins with it, and the rest is random.
+// A Boot identifies one boot of one machine. The nonce of a request to rejoin begins with it, and the rest of the nonce
+// is random.
 type Boot [4]byte
 
 // Boot returns the boot from which the request came.
@@ -70,7 +71,7 @@ func (e *Epoch) Admits(r *wire.Rejoin, checkpoints uint64, size roster.Size) boo
 	return endsLife && r.Seat < int(size) && last.Asked <= checkpoints
 }
 
-// Signed reports whether a request that Admits has passed is signed by the holder of its seat.
+// Signed reports whether a request to rejoin is signed by the holder of its seat. The request must have passed Admits.
 func Signed(r *wire.Rejoin, v *cert.Verifier, shard int, current *roster.Roster) bool {
 	return current.Operators[r.Seat].Key.Verify(r.Message(v.ID(), shard), &r.Signature)
 }
@@ -126,7 +127,7 @@ func (e *Epoch) Stalled(seat int, checkpoints uint64, size roster.Size) bool {
 	return e.HasLives && e.Rejoining.Has(seat) && last.Drained.Len() < size.Quorum() && checkpoints >= last.Asked+drainedWithin
 }
 
-// LastEvent returns the checkpoint at which the epoch began, or the last that shows a new request.
+// LastEvent returns the checkpoint at which the epoch began, or the last one that shows a new request to rejoin.
 func (e *Epoch) LastEvent() uint64 {
 	last := e.Number
 	for seat := range e.Rejoins {

@@ -24,7 +24,8 @@ type absences struct {
 }
 
 const (
-	// stuckAfter is the number of checkpoints after which a bundle that still lacks receipts is stuck. They take a second at least.
+	// stuckAfter is the number of checkpoints after which a bundle that still lacks receipts counts as stuck. That many
+	// checkpoints take at least a second.
 	stuckAfter = 3
 	// awayAfter is how many checkpoints behind a seat's last tick must be for the seat to count as away. A checkpoint
 	// ends with the first five ticks, so being one behind is usual.
@@ -113,7 +114,8 @@ func (s *State) away(size roster.Size) (away roster.Set) {
 	return away
 }
 
-// wouldGainBy reports whether the good bits of some more seats would make another of a tally's items due.
+// wouldGainBy reports whether another of a tally's items would become due, if the given seats gave receipts that found
+// it good.
 func (t *tally) wouldGainBy(seats roster.Set, size roster.Size) bool {
 	needed := size.Quorum() - seats.Len()
 	return needed <= 0 || wire.Common(t.goods, needed).Without(t.due) != wire.Selection{}

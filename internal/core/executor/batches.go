@@ -15,7 +15,8 @@ import (
 // work done, and never a verdict.
 
 const (
-	// verifiedTogether is about how many claims make one batch. A signature takes a tenth longer in a batch of 128.
+	// verifiedTogether is about how many claims have their signatures verified in one batch. In a batch of 128, each
+	// signature takes a tenth longer.
 	verifiedTogether = 384
 	// apartFor is for how many blocks after a forgery a lane's claims are verified in batches of their own. That is a
 	// quarter of a minute in a rush.
@@ -29,7 +30,7 @@ type forgers [roster.MaxSeats]atomic.Uint64
 
 func (f *forgers) note(j *job, claim int) { f[j.laneOf(claim)].Store(j.height) }
 
-// lately reports whether a lane has had a forgery within so many blocks of a job.
+// lately reports whether a lane has carried a forged signature within the given number of blocks before a job.
 func (f *forgers) lately(j *job, lane int, blocks uint64) bool {
 	last := f[lane].Load()
 	return last != 0 && j.height < last+blocks
@@ -50,7 +51,7 @@ func (b batch) verify(sess *world.Session, j *job) []error {
 	return sess.Curves.Checker(b.singly).Claims(sess.Verifier.ID(), claims)
 }
 
-// batches divides some of a job's claims into those that are to be verified together.
+// batches divides some of a job's claims into batches whose signatures are to be verified together.
 func (f *forgers) batches(j *job, claims []int) (all []batch) {
 	var byLane [roster.MaxSeats][]int
 	for _, claim := range claims {
@@ -70,7 +71,8 @@ func (f *forgers) batches(j *job, claims []int) (all []batch) {
 	return appendEvenly(all, pooled, false)
 }
 
-// appendEvenly cuts some claims into batches of about the same size. A small one left over would cost more for each signature.
+// appendEvenly cuts some claims into batches of about the same size. A small batch at the end would cost more for each
+// signature.
 func appendEvenly(batches []batch, claims []int, singly bool) []batch {
 	count := max((len(claims)+verifiedTogether/2)/verifiedTogether, 1)
 	for some := range slices.Chunk(claims, len(claims)/count+1) {

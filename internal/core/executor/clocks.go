@@ -19,8 +19,9 @@ type Clocks struct {
 	standstill
 }
 
-// started reports whether any report has had a clock. Protocol 3 could not even decode such a report, so the first marks the point in
-// the log from which the executor's newer rules hold. Every operator finds the same point, whenever it was upgraded.
+// started reports whether any report has carried a clock. Protocol 3 could not decode such a report, so the first of
+// them marks the point in the log from which the executor's newer rules apply. Every operator finds the same point,
+// whenever it was upgraded.
 func (k *Clocks) started() bool { return k.Seats != [roster.MaxSeats]uint64{} }
 
 func (k *Clocks) hear(r *wire.Report) {

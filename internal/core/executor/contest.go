@@ -56,8 +56,8 @@ func (d *decidedRaces) has(slot record.Slot) bool {
 	return held != nil && *held == slot
 }
 
-// nominate finds the one claim of each contest that can win. It runs before the blocks ahead of this one have been drawn, so
-// that checking signatures, which is most of the executor's work, is spread over all cores.
+// nominate finds the one claim of each contest that can win. Checking signatures is most of the executor's work, so
+// nominate runs before earlier blocks have been drawn, and many blocks can use the cores at once.
 func (ex *Executor) nominate(j *job) error {
 	contests, hasTies, err := ex.contests(j) // This may wait for the disk, so it is done outside parallel.InTurn.
 	if err != nil {
@@ -160,7 +160,8 @@ func (j *job) compareRanks(a, b int) int {
 	return cmp.Or(bytes.Compare(j.ranks[a][:], j.ranks[b][:]), a-b)
 }
 
-// rank returns a claim's place in its contest. An upgraded operator executes its last blocks of protocol 3 again, and must find the same winners.
+// rank returns a claim's place in its contest. Blocks of protocol 3 keep their own order, because an upgraded operator
+// executes its last blocks again and must find the same winners.
 func (j *job) rank(claim int) record.Digest {
 	if j.timed {
 		return j.lot.Rank(j.claims[claim])

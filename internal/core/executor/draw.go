@@ -15,7 +15,8 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// names holds the winners that are not in the ledger yet or have only just landed, and the endorsements of them.
+// names holds the winners that are not in the ledger yet or have only just entered it, with the operators' endorsements
+// of them.
 type names struct {
 	newest      world.Table[record.NameHash, *winner]
 	fetched     world.Table[record.NameHash, fetched]
@@ -38,7 +39,8 @@ func newWinner(r *record.Record) *winner {
 
 type listKey struct{ height, round uint64 }
 
-// A list has the endorsements of some Winners. Peers that are quicker may endorse those before this operator has drawn the block.
+// A list holds the endorsements of one Winners. It can exist before this operator has drawn the block, since quicker
+// peers may endorse the winners first.
 type list struct {
 	ballot.Box
 	drawn *Winners // nil until this operator has drawn the list
@@ -124,7 +126,8 @@ func (ex *Executor) stored(name record.NameHash) (*record.Record, error) {
 	return r, err
 }
 
-// A drawing is how far a job has got with its winners. The end of a window can have hundreds of thousands, and takes many turns.
+// A drawing is how far a job has got with choosing its winners. The end of a window can have hundreds of thousands of
+// claims, so the work is spread over many turns.
 type drawing struct {
 	begun   bool
 	updates []lanes.Item
@@ -348,8 +351,9 @@ func (ex *Executor) announce(l *list) {
 	}
 }
 
-// Certificate returns the record of a slot with its certificate, or failing that the next version that has one. It returns nil
-// if the executor has neither. What has reached the ledger is for the ledger to prove.
+// Certificate returns the record of a slot with its certificate, or failing that the next version that has one. It
+// returns nil if the executor has neither. For a record that has reached the ledger, the caller must get the proof from
+// the ledger.
 func (ex *Executor) Certificate(slot record.Slot) *cert.Certified {
 	var found *winner
 	for w := ex.newest.Get(slot.Name); ex.isUnfiled(w) && w.leaf.Slot.Version >= slot.Version; w = w.before {

@@ -43,13 +43,15 @@ import (
 
 // An Executor turns one operator's decided blocks into winners and checkpoints, during one session.
 type Executor struct {
-	// Verdicts gathers what has become of each due item, and Landed the checkpoints that are certified and in the ledger. The node takes
-	// both away.
+	// Verdicts gathers what has become of each due item, and Landed the checkpoints that are certified and in the
+	// ledger. The node collects both lists and empties them.
 	Verdicts []Verdict
 	Landed   []*Landing
-	// Listed gathers the lists of winners as they are drawn, and Certified the same as they get their certificates, for the node likewise.
+	// Listed gathers the lists of winners as they are drawn, and Certified gathers them as they get their certificates.
+	// The node collects and empties both.
 	Listed, Certified []*Winners
-	// Misdealt gathers the envelopes whose claimants have cost the operators a round of proofs. The node takes them away too.
+	// Misdealt gathers the envelopes that had bad shares, which cost the operators a round of proofs. The node collects
+	// and empties it.
 	Misdealt []lanes.Item
 	// Entered gathers the bundles that have had more envelopes enter a draw. The node takes them away too.
 	Entered []*lanes.Bundle
@@ -175,7 +177,8 @@ func (ex *Executor) Over() bool { return ex.state.Epoch.Number != ex.session.Epo
 // Drawn returns the height of the last block that has been drawn.
 func (ex *Executor) Drawn() uint64 { return ex.drawn }
 
-// Behind counts the items that are due, and not yet under a certified checkpoint, by the cost of their bundles.
+// Behind measures the executor's backlog: the items that are due but not yet under a certified checkpoint, by the cost
+// of their bundles.
 func (ex *Executor) Behind() int { return ex.behind }
 
 // Finished returns the height up to which the registry has finished with the log: those blocks are drawn, and their winners certified.
@@ -205,8 +208,8 @@ type Bundles interface {
 	Need(key wire.BundleKey, items wire.Selection, holders roster.Set) *lanes.Bundle
 }
 
-// Apply takes the next decided block. One that lies beyond the epoch's end is ignored, and above all no share is sent for it:
-// its claims would be shown to all, and then have to be made again.
+// Apply takes the next decided block. A block beyond the epoch's end is ignored. Above all, no shares are sent for it:
+// they would reveal its claims to everybody, although those claims have to be made again in the next epoch.
 func (ex *Executor) Apply(b *wire.Block, bundles Bundles) {
 	sess := ex.session
 	if ex.Over() {
@@ -286,8 +289,8 @@ func (ex *Executor) Tick() {
 	for _, j := range ex.jobs {
 		ex.open(j)
 	}
-	// After a stall many blocks are ready at once. If they were all drawn in one turn, this operator's votes would be late, and
-	// there would be another stall.
+	// After a stall many blocks are ready at once. Drawing them all in one turn would delay this operator's votes and
+	// cause another stall, so each turn draws a limited number of items.
 	for items := 0; len(ex.jobs) > 0 && ex.jobs[0].stage == opened && (items < ex.session.Stint(drawnAtOnce) || ex.session.Reached(ex.session.Now+1)); {
 		if items += min(ex.jobs[0].items, drawnAtOnce); ex.draw(ex.jobs[0]) {
 			ex.vouchForLosses(ex.jobs[0])

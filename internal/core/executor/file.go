@@ -16,8 +16,8 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// files holds the checkpoints that the log has ended and the ledger does not have. Nobody proposes a checkpoint: each operator
-// works it out and signs it, and nine signatures are its certificate.
+// files holds the checkpoints that the log has ended and that the ledger does not have yet. Nobody proposes a
+// checkpoint: each operator computes and signs it, and a quorum of those signatures is its certificate.
 type files struct {
 	certified uint64    // the number of the ledger's checkpoint
 	landed    []*filing // the checkpoints in the ledger whose winners are still in names.newest, oldest first
@@ -140,8 +140,8 @@ func (ex *Executor) prepare(next *filing) {
 	})
 }
 
-// bySlot returns the records of some winners in the order of their slots. It sorts by the names' first bytes, which it keeps side by
-// side, since most comparisons would otherwise wait for memory twice.
+// bySlot returns the records of some winners in the order of their slots. It sorts an array that holds the first bytes
+// of each name, since following pointers would cost most comparisons two cache misses.
 func bySlot(winners []*winner) []*record.Record {
 	type keyed struct {
 		prefix uint64

@@ -17,7 +17,8 @@ const (
 	Open Phase = iota
 	// Closed is before the roster's opening time. Receipts for envelopes are ignored.
 	Closed
-	// Drawing has the due envelopes wait, sealed, for the end of a window. The epoch cannot close meanwhile, since they would be paid for and lost.
+	// Drawing is while a window is open: due envelopes wait, sealed, for its end. The epoch cannot close meanwhile,
+	// since those envelopes are paid for and would be lost.
 	Drawing
 	// Paused is the time between two windows while the epoch closes. Receipts for envelopes are ignored.
 	Paused
@@ -33,7 +34,8 @@ type Gate struct {
 	Began   uint64 // the checkpoint at which the window began, moved on if it is extended
 	Waiting []Due  // empty unless the window is open or adjourned
 
-	// owed is how far each lane's allowance is from full, in claims times the seconds of a day, so that it fills by whole numbers.
+	// owed is how far each lane's allowance is from full. Its unit is one claim divided by the seconds of a day, so
+	// that each second refills a whole number of units.
 	owed   [roster.MaxSeats]uint64
 	filled uint64 // when the allowances were last refilled, by Clocks.elapsed
 
@@ -44,7 +46,8 @@ type Gate struct {
 
 const (
 	secondsInADay = 86_400
-	// MostWaiting bounds what all lanes together may enter in one window. All of it is held in memory, and then opened at once.
+	// MostWaiting bounds the claims that all lanes together may enter in one window. They are all held in memory, and
+	// then opened at once.
 	MostWaiting = 400_000
 )
 

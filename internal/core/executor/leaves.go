@@ -19,7 +19,7 @@ type fetched struct {
 const (
 	// fetchedLife is for how many checkpoints a leaf is kept in memory. An update reaches the ledger within that many.
 	fetchedLife = 2
-	// mostFetched bounds the leaves while no checkpoint lands. They then take some 30 MB.
+	// mostFetched bounds the leaves that are cached while no checkpoint lands. That many take about 30 MB.
 	mostFetched = 1 << 18
 )
 

@@ -146,7 +146,7 @@ func (v *vouching) vouched(vote *cert.Signed) uint32 {
 	return ^leftOut
 }
 
-// weighLosses announces a list if a ninth operator has now vouched for some of its envelopes.
+// weighLosses announces a list of losses if a quorum of operators have now vouched for some of its envelopes.
 func (ex *Executor) weighLosses(l *Losses) {
 	quorum := ex.session.Size.Quorum()
 	if l.newest == nil || len(l.votes) < quorum {
@@ -164,7 +164,8 @@ func (ex *Executor) weighLosses(l *Losses) {
 	}
 }
 
-// HasWon reports whether the claim at an index is a copy of the winner. Two seats may have bundled the envelope.
+// HasWon reports whether the claim at an index is a copy of the winner. That happens when two seats have bundled the
+// same envelope.
 func (l *Losses) HasWon(index int) bool {
 	return l.rivals[index] != nil && l.rivals[index].Owner.Equal(l.claims[index].Owner)
 }

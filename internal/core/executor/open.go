@@ -17,7 +17,7 @@ import (
 	"github.com/ark-registry/ark/seal"
 )
 
-// shares holds the shares that have come, and those that this operator has sent.
+// shares holds the shares of envelopes' keys that have come from peers, and those that this operator has sent.
 type shares struct {
 	columns map[uint64][]column // by the height of their block
 	sent    []released          // oldest first
@@ -254,7 +254,8 @@ func (ex *Executor) offer(j *job, columns []column, replies []reply, doubtAll bo
 	return found
 }
 
-// inChunks spreads the work on a large block over some cores. After a stall there are many blocks, which must not take every core.
+// inChunks spreads the work on a large block over a limited number of cores. After a stall there are many blocks, and
+// they must not take every core.
 func (j *job) inChunks(work func(first int, some []seal.Opening)) {
 	const together = 512
 	chunks := slices.Collect(slices.Chunk(j.openings, together))

@@ -89,7 +89,8 @@ func (r *Replay) begin() (*Executor, error) {
 	return New(&world.Session{World: w, Epoch: state.Epoch.Number, Roster: current}, signer.Mute(), opener, state), nil
 }
 
-// isFiled reports whether the ledger has the winners of the next block. It can be ahead of every state that is left.
+// isFiled reports whether the ledger already has the winners of the next block. The ledger can be ahead of every stored
+// state of the executor.
 func (r *Replay) isFiled(ex *Executor) bool { return ex.state.Ended < r.Ledger.Checkpoint().Number }
 
 // open decrypts the envelopes of each block, up to the end of the epoch or the first block that lacks a bundle or its

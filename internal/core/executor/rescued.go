@@ -31,7 +31,8 @@ func (ex *Executor) Markers(rescue frozen.Rescue) (markers []*record.Record, err
 	return markers, cmp.Or(err, ex.session.Err())
 }
 
-// resumeAllowances gives the empty state of a restart the debts and times that its rescue has carried over.
+// resumeAllowances fills in the empty state with which a shard restarts after a rescue. It restores the allowances'
+// debts and the times that the rescue has carried over.
 func (s *State) resumeAllowances(sess *world.Session) {
 	if v := sess.Verifier; s.Ended > 0 && s.Ended == v.LastRestart(sess.Shard) {
 		rescue := frozen.Rescue{Version: v.LastRescue(), Shard: sess.Shard, Shards: v.Shards()}

@@ -21,7 +21,8 @@ type standstill struct {
 	counted [roster.MaxSeats]uint64 // how far each clock that is far behind has been counted in the present one, or 0
 }
 
-// farBehind is how many milliseconds nine clocks must be behind the agreed time, before that counts as wrong.
+// farBehind is how many milliseconds a quorum of clocks must be behind the agreed time, before the agreed time counts
+// as wrong.
 const farBehind = 30_000
 
 // countStandstill updates the standstill at a checkpoint, once its agreed time has been set.

@@ -18,8 +18,9 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// A State is all that the executor carries from one block to the next, besides the names. It follows from the blocks alone, with no
-// need of any bundle. A checkpoint holds its hash, so an operator can resume from a checkpoint alone.
+// A State is all that the executor carries from one block to the next, besides the names. It is computed from the
+// blocks alone, and needs no bundle. Each checkpoint holds the hash of its State, so an operator can verify a peer's
+// copy and resume from there.
 type State struct {
 	Epoch  epoch.Epoch
 	Log    order.Position
@@ -50,7 +51,7 @@ type tally struct {
 	due      wire.Selection
 }
 
-// finishedLife is the number of checkpoints after its beginning for which a finished tally stays.
+// finishedLife is how many checkpoints a finished tally is kept for, counted from when the tally began.
 const finishedLife = 3
 
 func (t *tally) finish() { *t = tally{key: t.key, began: t.began, finished: true} }
@@ -171,8 +172,8 @@ func Restore(k *cert.Checkpoint, encoded []byte, v *cert.Verifier) (*State, erro
 	return s, nil
 }
 
-// index rebuilds what the encoding leaves out. It is done at every checkpoint, so that an operator which resumes from one goes
-// on exactly as the others do.
+// index rebuilds the parts of the State that its encoding leaves out. Every operator does so at every checkpoint, so
+// that one which resumes from a checkpoint goes on exactly as the others do.
 func (s *State) index() {
 	s.ticks, s.Epoch.Forgers = 0, 0
 	s.Epoch.Held = s.Gate.Phase == Drawing
@@ -192,7 +193,8 @@ type Due struct {
 	Key     wire.BundleKey
 	Items   wire.Selection
 	Holders roster.Set
-	// Waits is set if they stay sealed until the end of a window. They are due a second time there, with Waited set.
+	// Waits is set if the items stay sealed until the end of a window. At that point they are due a second time, with
+	// Waited set.
 	Waits, Waited bool
 }
 

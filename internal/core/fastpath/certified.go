@@ -39,7 +39,8 @@ type Certified struct {
 	updates []*record.Record
 	items   wire.Selection // which of the updates are certified
 	proofs  proofs
-	// made has the certificates that have been put together, by index, or the one that a peer has shown. Every mirror asks for the same few.
+	// made has the certificates that have been assembled, by index, or the one that a peer has shown. They are kept
+	// because every mirror asks for the same few.
 	made map[int]*cert.Certified
 }
 

@@ -103,7 +103,7 @@ type mark struct {
 type rivals struct {
 	good     int   // how many of them the operator has marked good
 	fastPath *mark // the one that it has endorsed on the fast path, if any
-	// first is the bundle in which it has marked one of them first, unless that was before a restart.
+	// first is the bundle in which the operator has marked one of them first, unless it did so before a restart.
 	first *lanes.Bundle
 }
 
@@ -288,7 +288,7 @@ func (ms *Marks) prove(b *lanes.Bundle, updates []*record.Record) {
 	}
 }
 
-// markedBefore returns the version before an update, if that has a mark or had one when the update got its own.
+// markedBefore returns the version before an update, if that version has a mark, or had one when the update was marked.
 func (ms *Marks) markedBefore(r *record.Record) *record.Record {
 	if m := ms.marks.Get(r.Digest()); m != nil && m.before != nil {
 		return m.before
@@ -473,7 +473,8 @@ func (ms *Marks) check(lane int, updates []*record.Record, then func([]error)) {
 	})
 }
 
-// Thaw notes that the operator has seen a frozen record's certificate from before the rescue.
+// Thaw notes that the operator has seen a frozen record's certificate from before the rescue, so the record may be
+// saved again.
 func (ms *Marks) Thaw(r *record.Record) { ms.thawed[r.Digest()] = true }
 
 // checkFrozen checks an update that a rescue has frozen. It is taken only if the operator has seen its certificate. The
@@ -490,8 +491,8 @@ func (ms *Marks) checkFrozen(r *record.Record) error {
 	return nil
 }
 
-// admit checks a change of roster against the record that it follows. A revision that no release can run would stop the registry for
-// good, so an operator votes only for one that it can run itself.
+// admit checks a change of roster against the record that it follows. A revision of the rules that no release can run
+// would stop the registry for good, so an operator votes only for a revision that it can run itself.
 func admit(before, change *record.Record) error {
 	current, err := roster.Parse(before)
 	if err != nil {

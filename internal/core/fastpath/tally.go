@@ -10,8 +10,8 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// A tally counts the fast-path endorsements of one bundle's updates, all at once. Each update needs nine of its own, whatever else those
-// nine have endorsed, so one that has a rival holds up no other.
+// A tally counts the fast-path endorsements of all the updates in one bundle. Each update is certified by its own
+// quorum, whatever else those operators have endorsed, so an update that has a rival holds up no other.
 type tally struct {
 	proofs
 	marks    []*mark                         // by index in the bundle; nil where the operator has not marked the update there
@@ -57,7 +57,8 @@ func (ms *Marks) markIn(t *tally, item int) *mark {
 	return ms.marks.Get(t.Bundle.Digests()[item])
 }
 
-// Count takes the fast-path endorsements of a verified batch. One that comes before its bundle is dropped: the executor's certificate will do instead.
+// Count takes the fast-path endorsements of a verified batch. An endorsement that arrives before its bundle is dropped.
+// The update then gets its certificate from the executor instead.
 func (ms *Marks) Count(b *wire.Batch) {
 	seat := b.Header.Seat
 	for i, e := range b.FastPath {
@@ -74,7 +75,7 @@ func (ms *Marks) Count(b *wire.Batch) {
 	}
 }
 
-// certify gives certificates to the updates that nine have endorsed, as far as this operator has marked them.
+// certify gives a certificate to each update that a quorum have endorsed, if this operator has marked it.
 func (ms *Marks) certify(t *tally) {
 	news := t.complete.Without(t.handed)
 	if 2*news.Len() > len(t.marks) {
@@ -158,7 +159,7 @@ func (ms *Marks) Certificates() (all []*cert.Certified) {
 	return all
 }
 
-// CertifiedIn returns the updates that nine have been heard to endorse for a bundle.
+// CertifiedIn returns the updates of a bundle for which this operator has received a quorum of endorsements.
 func (ms *Marks) CertifiedIn(b *lanes.Bundle) wire.Selection {
 	if t := ms.tallies[b.Key().Tag()]; t != nil {
 		return t.complete

@@ -5,7 +5,8 @@ import (
 	"github.com/ark-registry/ark/internal/trust"
 )
 
-// This file has the ways in which a running operator finds out that it has forgotten something. memory.go has how it gets back in.
+// This file has the ways in which a running operator finds out that it has forgotten something that it signed.
+// memory.go has how it then gets to vote again.
 
 // loseMemory stops the operator from voting, because it has found out that its key has signed more than its disk holds.
 // It must then rejoin.

@@ -66,7 +66,7 @@ func (n *Node) findState() {
 	}
 }
 
-// showCheckpoint takes a checkpoint from a peer, which the operator believes.
+// showCheckpoint takes a checkpoint from a peer. The checkpoint must have passed believes.
 func (n *Node) showCheckpoint(k *cert.CertifiedCheckpoint) {
 	if n.newest == nil || k.Number > n.newest.Number || trust.SignedUnder(k) > trust.SignedUnder(n.newest) && n.newest.Certificate != nil {
 		n.newest = k
@@ -81,7 +81,8 @@ func (n *Node) showCheckpoint(k *cert.CertifiedCheckpoint) {
 	}
 }
 
-// hasState reports whether the operator has a checkpoint and a state that are worth going on from, or handing on.
+// hasState reports whether the operator has a checkpoint and an executor's state from which it could resume, or which
+// it could give to a peer.
 func (n *Node) hasState() bool {
 	return n.snapshot != nil && !n.worthless(n.snapshot.Checkpoint)
 }
@@ -96,7 +97,8 @@ func (n *Node) earliest() uint64 {
 	return n.signer.Checkpoint
 }
 
-// lag returns by how many checkpoints the operator is known to be behind. One that has no state to go on from is far behind.
+// lag returns by how many checkpoints the operator is known to be behind. An operator with no state to resume from
+// counts as far behind.
 func (n *Node) lag() uint64 {
 	switch {
 	case !n.hasState() || n.snapshot.Checkpoint.Number < n.earliest():
@@ -107,8 +109,8 @@ func (n *Node) lag() uint64 {
 	return max(n.newest.Number, n.snapshot.Checkpoint.Number) - n.snapshot.Checkpoint.Number
 }
 
-// wantsSnapshot reports whether the operator should fetch a later checkpoint, rather than execute the blocks that lead there. Its peers keep
-// what that takes for only a few checkpoints, and not beyond the end of an epoch.
+// wantsSnapshot reports whether the operator should fetch a later checkpoint, rather than execute the blocks that lead
+// there. Its peers keep blocks, bundles and shares for only a few checkpoints, and not beyond the end of an epoch.
 func (n *Node) wantsSnapshot() bool {
 	w, lag := n.world, n.lag()
 	if lag == 0 {
@@ -169,8 +171,8 @@ func (n *Node) takeFrames(frames []*signer.Frame) {
 	n.stepTo(resting)
 }
 
-// leastUseful returns the number of the oldest checkpoint that is worth fetching. A liar could otherwise feed the operator one
-// old checkpoint after another.
+// leastUseful returns the number of the oldest checkpoint that is worth fetching. Without this floor, a liar could feed
+// the operator one old checkpoint after another.
 func (n *Node) leastUseful() uint64 {
 	if n.newest == nil {
 		return n.leastAhead()

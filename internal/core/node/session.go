@@ -257,7 +257,7 @@ func (sess *session) decide(b *wire.Block, own cert.Life) {
 	sess.timeDecision(b.Height)
 }
 
-// advance lets each part do what is due, and carries its results to the next.
+// advance lets each part of the core do what is due, and hands each part's results to the next part.
 func (n *Node) advance(sess *session) {
 	if !n.vote(sess) {
 		return
@@ -287,7 +287,8 @@ func (n *Node) advance(sess *session) {
 	}
 }
 
-// endorse takes the updates that nine have marked first, and endorses them on the fast path unless the operator is winding up the epoch.
+// endorse takes the updates that a quorum have marked first, and endorses them on the fast path, unless the epoch is
+// closing or the operator has said that it is done.
 func (sess *session) endorse() {
 	standing, _ := sess.executor.Epoch()
 	for _, firsts := range world.Take(&sess.lanes.Firsts) {
@@ -314,8 +315,8 @@ func (n *Node) tellAdmission(sess *session) {
 	n.admission.Hear()
 }
 
-// land moves on to a checkpoint that the operator has reached by executing the log. Each part forgets what it no longer needs, and the
-// write-ahead log is trimmed to the oldest frame that any of them still does.
+// land moves on to a checkpoint that the operator has reached by executing the log. Each part forgets what it no longer
+// needs, and the write-ahead log is trimmed to the oldest frame that some part still needs.
 func (n *Node) land(sess *session, landing *executor.Landing) {
 	state := landing.State
 	n.snapshot, n.behindSince = landing.Snapshot, 0

@@ -7,8 +7,8 @@ import (
 	"github.com/ark-registry/ark/internal/net/wire"
 )
 
-// CameAt tells the node when the votes or the block that it is about to Receive were read from their socket. The votes which they
-// cause are timed from then, and Hurry casts them.
+// CameAt tells the node when the votes or the block that it is about to Receive were read from their socket. The
+// operator's own votes in response are timed from then, and Hurry casts them.
 func (n *Node) CameAt(at time.Duration) {
 	if w := n.world; w.Begin() {
 		w.Time(world.Inbox, at)

@@ -10,7 +10,8 @@ import (
 type step uint8
 
 const (
-	// The ledger and the frames are as the operator knows them. It can have a session in no other step.
+	// In resting, the node's view of the ledger and of the frames matches the disk. A session can run only in this
+	// step.
 	resting step = iota
 	// The ledger is being brought to the checkpoint of an offer.
 	leaping
@@ -43,7 +44,8 @@ func (n *Node) stepTo(next step) {
 	}
 }
 
-// checkStep stops an operator that would vote without knowing all that it has stored. No input should be able to bring that about.
+// checkStep stops the operator if it would vote without having read all that it has stored. That would be a bug: no
+// input should be able to cause it.
 func (n *Node) checkStep() {
 	if n.session != nil && n.step != resting {
 		n.world.Fail(fmt.Errorf("%w: an operator takes part in an epoch while its resumption is %v", ErrInvariant, n.step))

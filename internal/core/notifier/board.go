@@ -113,7 +113,8 @@ func (b *board) begin(r *Request) {
 	b.waiting.Set(r.Slot.Name, append(others, r))
 }
 
-// close takes a request out of its name's list. Anyone can put tens of thousands on one name, so the list is not searched.
+// close takes a request out of its name's list. It does so without searching the list, since anyone can put tens of
+// thousands of requests on one name.
 func (b *board) close(r *Request) {
 	if r.begun && !r.closed && r.Kind != Peek {
 		list := b.waiting.Get(r.Slot.Name)

@@ -36,7 +36,8 @@ type losers struct {
 	held []*Request
 }
 
-// lossesLife is for how many whole checkpoints a list is kept, since a client's hedge may come after the first.
+// lossesLife is how many whole checkpoints a list of losses is kept for. A client may hedge, that is, send its claim to
+// a further seat, after the first of them.
 const lossesLife = 2
 
 func (ls *losses) addLosers(list *executor.Losses) {

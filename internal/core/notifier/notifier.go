@@ -30,7 +30,8 @@ type Request struct {
 	// Write is the identity of a claim's envelope. For an update it is the digest, but only for the first client to
 	// bring it. That request counts as Paid if its update is the one which is certified.
 	Write record.Digest
-	// Paid is set if the write has taken room in a lane. A stranger can make any number of other requests, and those go second.
+	// Paid is set if the write has taken room in a lane. Such requests are served first, since a stranger can make any
+	// number of the others.
 	Paid bool
 
 	progress // which only the jobs use

@@ -11,7 +11,8 @@ import (
 
 func (b *board) prove(r *Request) { r.proving, b.unproven = true, append(b.unproven, r) }
 
-// prove reads some records from the ledger. That may wait for the disk, so it is no part of a job.
+// prove reads some records with their proofs from the ledger. That may wait for the disk, so it is not done as part of
+// a job.
 func (nf *Notifier) prove() {
 	if nf.proving || len(nf.unproven) == 0 {
 		return

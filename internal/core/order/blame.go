@@ -6,8 +6,8 @@ import (
 	"github.com/ark-registry/ark/internal/core/world"
 )
 
-// blame holds what keeps an operator from blaming a leader for slowness that its successor would share. A needless
-// change of view adds to the backlog, and brings the lead nearer to the liars.
+// blame holds the state that keeps an operator from complaining of a leader for slowness that any leader would have. A
+// needless change of view adds to the backlog, and brings a liar's turn to lead nearer.
 type blame struct {
 	// longestLag is the delay that now sets the operator's lag, and laggedAt is when that delay ended.
 	longestLag, laggedAt time.Duration
@@ -77,7 +77,8 @@ func (l *Log) silenceDue(seat int) time.Duration {
 	case waiting == world.Never:
 		return heard + patience
 	default:
-		// While reports wait, every operator sends several heartbeats in half of the patience.
+		// While reports wait, every operator sends several heartbeats within half of the patience, so a leader that is
+		// silent for that long is at fault.
 		return min(max(heard, waiting, l.deafAt)+patience/2, max(heard, l.deafAt)+patience)
 	}
 }

@@ -36,8 +36,9 @@ func (l *Log) Lead() {
 	}
 }
 
-// announce sends a block of this operator's to all, once its own prepare for that block is durable. If the block left sooner, a
-// leader that lost power could come back and propose another at the same height, which nobody would prepare.
+// announce sends a block that this operator proposes to all, once its own prepare for that block is durable. If the
+// block were sent sooner, a leader that lost power could come back and propose another block at the same height, which
+// nobody would prepare.
 func (l *Log) announce(prepare cert.Entry) {
 	if b := l.blocks[prepare.Digest]; b != nil {
 		l.session.Send(l.session.Live, l.proposal(b))
@@ -66,8 +67,8 @@ func (l *Log) mayPropose(seat int) bool {
 	return l.session.Reached(l.prepared[seat].Next(l.session.Patience))
 }
 
-// blockAfter returns a block with each seat's next reports. It is kept well below the most that a block may hold, so that after a
-// stall the first is decided soon, and none is much work to execute.
+// blockAfter returns a block with each seat's next reports. The block is kept well below the largest size allowed, so
+// that after a stall the first block is decided soon, and no block takes long to execute.
 func (l *Log) blockAfter(parent Position) *wire.Block {
 	b := &wire.Block{Epoch: l.session.Epoch, View: l.number, Height: parent.Height + 1, Parent: parent.Digest, Next: parent.Next}
 	for seat := range int(l.session.Size) {

@@ -23,7 +23,8 @@ func beginsLaterLife(number, next uint64) bool {
 	return cert.BeginsLife(number) && number > next && cert.LifeOf(number) <= cert.LastLife
 }
 
-// Outlived reports whether a block's chain has a later life of this operator's seat than its own.
+// Outlived reports whether a block's chain shows that this operator's seat has begun a later life than the one that the
+// operator is in.
 func (l *Log) Outlived(b *wire.Block) bool {
 	return cert.LifeOf(b.Next[l.session.Self]) > l.signer.Life()
 }

@@ -17,7 +17,7 @@ import (
 type probes struct {
 	open     []probe // the probes that are being followed, oldest first
 	probedAt time.Duration
-	// missed holds, for each seat, the share of the latest probes that got their nine receipts without it.
+	// missed holds, for each seat, the share of the latest probes that got a quorum of receipts without that seat's.
 	missed [roster.MaxSeats]float64
 }
 
@@ -185,8 +185,9 @@ func blend(share *float64, stands, span time.Duration, yes bool) {
 // dallies reports whether the leader is tardy too often.
 func (l *Log) dallies() bool { return l.tardy > mostTardy }
 
-// idlers returns the peers without which most of the latest probes got their nine receipts. They may lie, or be down,
-// slow or far away. A receipt after the ninth does not count, since it would cost a liar nothing.
+// idlers returns the peers whose receipts were not among the first nine for most of the latest probes. They may be
+// lying, down, slow or far away. A receipt after the ninth does not count, since a liar could send it without helping
+// the bundle.
 func (l *Log) idlers() (seats roster.Set) {
 	for seat := range l.session.Size.All().Without(l.session.Self).Seats() {
 		if l.missed[seat] > mostMissed {

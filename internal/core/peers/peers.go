@@ -1,5 +1,6 @@
-// Package peers holds what an operator knows of the other twelve: where each says that it stands, the newest batch that each
-// has signed, and the evidence against those who have lied. It outlasts the epochs.
+// Package peers holds what an operator knows of the other operators: how far each says that it has got, the newest
+// batch that each has signed, and the evidence against those who have lied. This state is kept from one epoch to the
+// next.
 package peers
 
 import (
@@ -49,7 +50,8 @@ func New(w *world.World, headers []*cert.Header, evidence []*cert.Evidence) *Pee
 	return ps
 }
 
-// Hear takes a heartbeat. It reports whether that is news, and whether requests to the peer, or its replies, may have been lost.
+// Hear takes a heartbeat. It reports whether the heartbeat says anything new, and whether requests to the peer, or the
+// peer's replies, may have been lost.
 func (ps *Peers) Hear(seat int, m *wire.Heartbeat) (news, interrupted bool) {
 	p := &ps.peers[seat]
 	last, restarted := p.heartbeat, m.Run != p.heartbeat.Run
@@ -104,7 +106,8 @@ func (ps *Peers) Interrupt(seats roster.Set) {
 // and then wait seconds for a whole one.
 func (ps *Peers) SetSevered(seat int, severed bool) { ps.peers[seat].severed = severed }
 
-// Begin notes that a session has begun. Each peer needs a retransmission before it can take part, and that must not wait on account of earlier sessions.
+// Begin notes that a session has begun. Each peer needs a retransmission before it can take part, so retransmissions
+// made in earlier sessions must not delay it.
 func (ps *Peers) Begin() {
 	for seat := range ps.peers {
 		ps.peers[seat].retransmissionPace = world.Pace{}
@@ -112,11 +115,12 @@ func (ps *Peers) Begin() {
 	ps.Interrupt(ps.world.Size.All())
 }
 
-// TakeRetransmission reports whether a peer should now be sent again all that matters. The caller must then do so.
+// TakeRetransmission reports whether a peer should now be sent again everything that it may have missed. The caller
+// must then do so.
 func (ps *Peers) TakeRetransmission(seat int) bool {
 	w, p := ps.world, &ps.peers[seat]
-	// A retransmission is megabytes in a landrush, and a liar can always claim to need one. A few may come close together, as a link's
-	// connections come back one by one.
+	// Retransmissions are rationed, because each is megabytes in a landrush, and a liar can always claim to need one. A
+	// few may come close together, as a link's connections come back one by one.
 	const together = 3
 	if !p.retransmissionDue || p.severed || !w.Reached(p.retransmissionPace.Next(together*w.LaneQueue)) || !w.MayRetransmit(seat) {
 		return false
@@ -127,7 +131,8 @@ func (ps *Peers) TakeRetransmission(seat int) bool {
 	return true
 }
 
-// SendHeartbeats tells each peer where this operator stands, if it is time to. One that is at rest has little news, and speaks less often.
+// SendHeartbeats tells each peer how far this operator has got, if it is time to. An idle operator has little news, and
+// sends them less often.
 func (ps *Peers) SendHeartbeats(standing func() wire.Heartbeat, resting bool) {
 	w := ps.world
 	if resting && w.Missed == 0 && w.Now < ps.restUntil {
@@ -184,7 +189,8 @@ func (ps *Peers) Headers() []*cert.Header {
 	return headers
 }
 
-// Convict keeps a verified case and passes it on, if there is none against that key yet.
+// Convict keeps a verified case of evidence and passes it on to the peers, unless there is already a case against that
+// key.
 func (ps *Peers) Convict(e *cert.Evidence) {
 	v := ps.world.Verifier
 	if slices.ContainsFunc(ps.evidence, func(held *cert.Evidence) bool { return v.Key(held.A.Header) == v.Key(e.A.Header) }) {

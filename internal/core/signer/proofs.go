@@ -54,7 +54,7 @@ func (p *Proofs) Code(c *codec.Codec) {
 	c.Uint64(&p.Height)
 }
 
-// RestsOn returns the serial of the oldest frame that has a part of this one's proofs.
+// RestsOn returns the serial of the oldest frame that holds a part of this frame's proofs.
 func (f *Frame) RestsOn() uint64 {
 	if f.Proofs == nil {
 		return f.Serial

@@ -36,8 +36,9 @@ type Witness struct {
 	// horizon is the checkpoint, perhaps still to come, that will hold every version 1 of a name which the operator has
 	// endorsed.
 	horizon uint64
-	// unplaced is the names whose first versions the operator has endorsed without knowing their checkpoint, as when it has restarted and
-	// has yet to execute them again. It can tell no horizon while there are any.
+	// unplaced holds the names whose first versions the operator has endorsed without knowing which checkpoint they go
+	// into. That happens after a restart, until it has executed them again. While there are any, it makes no statement
+	// about the horizon.
 	unplaced map[record.NameHash]struct{}
 }
 
@@ -59,8 +60,8 @@ type landing struct {
 	slots      []record.Slot
 }
 
-// Reset stops the statements, and starts afresh from a checkpoint. Before Open, Note must be told of every endorsement that
-// still counts and that the checkpoint lacks.
+// Reset stops the Witness from making statements, and starts it afresh from a checkpoint. Before Open, Note must be
+// told of every endorsement that still counts and that the checkpoint lacks.
 func (w *Witness) Reset(checkpoint uint64) {
 	w.catchingUp.Lock()
 	defer w.catchingUp.Unlock()
@@ -209,8 +210,8 @@ func (w *Witness) Land(checkpoint uint64, slots []record.Slot, remembered int) {
 	})
 }
 
-// inSteps calls change for each slot under the lock, which it lets go now and then. In a landrush a checkpoint has so many
-// records that statements and endorsements would otherwise wait for tens of milliseconds.
+// inSteps calls change for each slot under the lock, which it releases now and then. In a landrush a checkpoint has so
+// many records that holding the lock throughout would delay statements and endorsements by tens of milliseconds.
 func (w *Witness) inSteps(slots []record.Slot, change func(record.Slot)) {
 	for some := range slices.Chunk(slots, cert.MaxWinners) {
 		w.mu.Lock()

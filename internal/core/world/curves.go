@@ -5,8 +5,8 @@ import (
 	"github.com/ark-registry/ark/seal"
 )
 
-// Curves is arithmetic that an operator may be given in place of the libraries'. It must give the very same results, or the operator's executor
-// would part from its peers'. The zero Curves means the libraries.
+// Curves is elliptic-curve arithmetic that an operator may use in place of the libraries'. It must give exactly the
+// same results, or this operator's executor would diverge from its peers'. The zero Curves means the libraries.
 type Curves struct {
 	Check    record.Checker // to which a forgery is no dearer than a good signature
 	Exchange seal.Exchange

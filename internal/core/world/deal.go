@@ -11,7 +11,7 @@ type Dealer interface {
 	SendDealt(to roster.Set, m *wire.Bundle)
 }
 
-// Deal sends each of some peers a bundle of this seat's claims, with no shares but that peer's own.
+// Deal sends a bundle of this seat's claims to some peers. Each peer's copy has only that peer's own shares.
 func (w *World) Deal(to roster.Set, m *wire.Bundle) {
 	to = to.Without(w.Self)
 	if dealer, ok := w.env.(Dealer); ok && w.err == nil {

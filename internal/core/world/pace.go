@@ -2,10 +2,11 @@ package world
 
 import "time"
 
-// A Pace holds work to a rate, by measuring each piece of it in time. The zero Pace has done no work yet.
+// A Pace limits work to a rate. Each piece of work is charged as the time that it takes at that rate. The zero Pace has
+// done no work yet.
 type Pace struct{ busyUntil time.Duration }
 
-// Next returns when the next piece may start, for one who may run ahead of the rate by burst.
+// Next returns when the next piece of work may start, if the work may run ahead of the rate by burst.
 func (p *Pace) Next(burst time.Duration) time.Duration { return p.busyUntil - burst }
 
 // Spend notes a piece that starts now.

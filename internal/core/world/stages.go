@@ -75,7 +75,8 @@ func (t Timing) Since(earlier Timing) Timing {
 	return t
 }
 
-// Quantile returns the milliseconds that a share of the passages did not exceed. It assumes an even spread within a bucket.
+// Quantile returns the time, in milliseconds, that a given share of the measurements did not exceed. It assumes an even
+// spread within a bucket.
 func (t Timing) Quantile(share float64) (ms float64) {
 	var rest, lower float64
 	for _, count := range t.Counts {

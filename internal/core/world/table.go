@@ -23,8 +23,9 @@ type Table[K comparable, V any] struct {
 // Table.
 const tableParts = 32
 
-// A tablePart has a power of two of cells, or none, and at least half of them are empty. The hashes lie apart from the cells, since most
-// lookups are of keys that it lacks, and those then read only an array that is a tenth of the size.
+// A tablePart has a number of cells that is a power of two, or none, and at least half of them are empty. The hashes
+// are in an array of their own, a tenth of the cells' size. Most lookups are for keys that the table lacks, and read
+// only that array.
 type tablePart[K comparable, V any] struct {
 	hashes []uint32 // 0 where the cell is empty
 	cells  []cell[K, V]

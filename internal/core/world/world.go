@@ -1,5 +1,6 @@
-// Package world is all that the parts of the core know of the outside: the time, the peers, the ledger, and a way to have
-// slow work done beside them. Production and the simulator each supply an Env, and the rest of the core is the same in both.
+// Package world is all that the parts of the core know of the outside: the time, the peers, the ledger, and a way to
+// have slow work done off the loop. Production and the simulator each supply an Env, and the rest of the core is the
+// same in both.
 package world
 
 import (
@@ -156,7 +157,8 @@ func (w *World) Reached(at time.Duration) bool {
 	return w.Now >= at
 }
 
-// Wake returns the earliest time for which Reached has said no, since Wake was last called. It ends a Tick.
+// Wake returns the earliest time for which Reached has returned false since Wake was last called. The node calls it at
+// the end of a Tick.
 func (w *World) Wake() (at time.Duration) {
 	at, w.wake, w.Cause, w.paused = w.wake, Never, 0, 0
 	if at == w.Now+1 {
@@ -200,8 +202,8 @@ func (w *World) Draw(count int, among roster.Set) (drawn roster.Set) {
 	return drawn
 }
 
-// Accuse notes evidence, unless it is nil or a case against that seat in that epoch is waiting. Each must be verified, and one batch
-// can hold thousands of contradictions.
+// Accuse notes evidence, unless it is nil or a case against that seat in that epoch is already waiting. One case is
+// enough: each must be verified, and a liar's single batch can hold thousands of contradictions.
 func (w *World) Accuse(e *cert.Evidence) {
 	alike := func(waiting *cert.Evidence) bool {
 		a, b := waiting.A.Header, e.A.Header
@@ -263,7 +265,8 @@ type Session struct {
 	// Live holds the peers that have said that they take part in the same epoch. No others are sent anything about it.
 	Live roster.Set
 	Over bool
-	// Budget is as of the last block that has been drawn. The executor keeps it, and the admission controller and the lanes go by it.
+	// Budget is the ledger's budget as of the last block that has been drawn. The executor updates it, and the
+	// admission controller and the lanes read it.
 	Budget budget.Budget
 }
 
@@ -301,7 +304,7 @@ func (sess *Session) OwnsQuorum(q *cert.Quorum, kind cert.Kind) bool {
 	return q.Kind == kind && sess.Owns(q.Members[0].Header)
 }
 
-// Take returns a list and leaves it empty. It is how the node collects what a part has for the next one.
+// Take returns a list and leaves it empty. The node uses it to collect one part's results for the next part.
 func Take[T any](list *[]T) (taken []T) {
 	taken, *list = *list, nil
 	return taken
