@@ -74,6 +74,21 @@ func TestASavedLookupServesAsTheCertificateOfALostWrite(t *testing.T) {
 	u.WantVersion(u.Cluster.Client(), 2)
 }
 
+func TestALostWriteThatIsSubmittedAgainAppointsNoStranger(t *testing.T) {
+	u := losing(t, func(u *clitest.User) {
+		u.Elsewhere().Want(exit.OK, "claim", "shop-dns")
+		u.Want(exit.OK, "appoint", "shop", "shop-dns")
+	})
+	c, stranger := u.Cluster.Client(), record.GenerateKey()
+	clitest.Must(c.Claim(t.Context(), "shop-dns", record.Sole(stranger.Public()), []byte("@ A 192.0.2.66\n"), stranger))
+	u.SubmitLost()
+	u.WantVersion(c, 2)
+	shop := clitest.Must(c.Lookup(t.Context(), "shop")).Record
+	if served := clitest.Must(zone.NewReader(c).Records(t.Context(), shop)); strings.Contains(fmt.Sprint(served), "192.0.2.66") {
+		t.Error("the stranger's records are served")
+	}
+}
+
 func TestALostWriteThatIsSubmittedAgainDelegatesToNoStranger(t *testing.T) {
 	u := losing(t, func(u *clitest.User) {
 		u.Elsewhere().Want(exit.OK, "claim", "servers", "ns A 192.0.2.1")

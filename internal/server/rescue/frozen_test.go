@@ -15,6 +15,7 @@ import (
 	"github.com/ark-registry/ark/internal/server/audit"
 	"github.com/ark-registry/ark/internal/server/rescue"
 	"github.com/ark-registry/ark/internal/store/frozen"
+	"github.com/ark-registry/ark/internal/store/ledger"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -148,4 +149,49 @@ func TestNobodyCanTakeAMarkerByItsPublicSeed(t *testing.T) {
 			t.Error("saving a stranger's version of the rescue's stamp:", err)
 		}
 	})
+}
+
+// freeze has the next rescue freeze a record's slot, as those of protocol 4 did, and returns what is frozen after it.
+func (s *scene) freeze(r *record.Record) frozen.Set {
+	this := frozen.Rescue{Version: s.v.Roster().Version() + 1, Shards: 1}
+	s.handIn(must(this.Marker(s.v.ID(), frozen.Some)), quorum)
+	s.handIn(must(this.Marker(s.v.ID(), frozen.Slot(r.Slot(), r.Prev))), quorum)
+	s.apply()
+	l := must(ledger.Open(s.Ledgers[0], s.v, 0))
+	defer l.Close()
+	leaves := map[record.NameHash]cert.Leaf{}
+	for _, key := range []frozen.Key{frozen.Some, frozen.Slot(r.Slot(), r.Prev)} {
+		name := record.HashName(this.Name(key))
+		leaves[name] = l.Newest(name)
+	}
+	return frozen.In(l, s.v, 0).After(func(name record.NameHash) cert.Leaf { return leaves[name] })
+}
+
+// The first rescue gives a claim up, and the second freezes its slot, in which another claim had been saved meanwhile.
+func TestWhichCertificatesThawASlot(t *testing.T) {
+	s := newScene()
+	givenUp := s.certified(s.claim(1)[0], quorum)
+	s.apply()
+	saved := s.certified(s.claim(1)[0], quorum)
+	if _, ok := frozen.Prove(s.v, saved); ok {
+		t.Error("a certificate from after the last rescue is taken for one from before")
+	}
+	forged := *saved
+	forged.Record = s.claim(1)[0]
+	set := s.freeze(saved.Record)
+	for name, c := range map[string]*cert.Certified{"the true one": saved, "another record's": &forged, "one that the first rescue gave up": givenUp} {
+		if proof, ok := frozen.Prove(s.v, c); (ok && set.Thaws(proof)) != (c == saved) {
+			t.Errorf("%s is misjudged", name)
+		}
+	}
+}
+
+// Liars can force a second rescue, by signing the first and then staying silent. Below revision 3 its plan takes a survey's word.
+func TestASecondRescueKeepsWhatTheFirstHasFrozen(t *testing.T) {
+	s := newUnamendedScene()
+	rival := s.claim(1)[0]
+	s.freeze(rival)
+	if s.endorse(rival, liars...); carries(must(s.plan()), rival) {
+		t.Error("the liars' claim takes the place of one that may have been saved")
+	}
 }
