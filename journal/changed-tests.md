@@ -1439,4 +1439,29 @@ Otherwise a stale history passes only if it lacks a write that no client has see
 | `TestAttackByChargingCopiesToTheSharedRate` | It fails on its mutation, with an update of 450 ms, which the earlier limit of 500 would have let pass |
 | `TestOnlyAnUpdateThatNeedsACheckCostsOne` | It fails if a marked update costs a check, or a prompt one does not |
 
+### Later commits
+
+| Change | Verdict |
+|---|---|
+| c11ea716: the gauge's test also reads the gauge at the end | Stricter, and needed. The mend above had let a true queue pass that showed only for a moment |
+| 272d41f5: the tests of `pointers` go through the servers' guard, since `Unpack` is gone | As strict, and now on code that runs. They fail if the guard passes everything on, or only headers |
+| 272d41f5: shared setup in tests of the client, the simulator and `custody`, and in the liars | The same steps, sizes and limits. `Records` was only a call of `Entries` |
+| 7d612e25: an untagged bundle counts from revision 3 | Stricter. The old demand stays for revision 2, and the liar has one more trick |
+| f5d33cf9: a false survey has bare bundles, and comes both first and last | Stricter |
+| 0890fa46: a fixture's `prefs.js` has a comment, where it was empty | It follows the rule. An uninstall now removes that file if it would be empty, even if it was empty before. Nothing is lost by that |
+| The tests that read documents follow the pages that were split or moved | As strict |
+
+### The tests of 95d457b7 that guarded safety
+
+The same reader listed 169 names that are gone and that the account of the last 300 commits does not cover, and compared them with today's names. It read the 39 that guard rescues, renewals, bills, epochs, requests and stored data, and whose promise might still hold. It did not read the other 130, which by their names test deleted mechanisms, or speed, or have a successor. Most successors it knew only by their names.
+
+Of the 39, 34 have a successor, or tested something that is gone. Four are back as three tests. Those pass on today's code, so they hid nothing.
+
+| Test | Verdict |
+|---|---|
+| `TestWhichCertificatesThawASlot` | Its successor lacked a certificate that an earlier rescue had given up. With that guard removed, the package's tests passed. It is back, and fails without that guard, or if a certificate is not verified |
+| `TestASecondRescueKeepsWhatTheFirstHasFrozen` | Below revision 3, a plan must not take liars' word for a frozen slot. With that guard removed, the package's tests passed. It is back, and fails without it |
+| `TestRenewAppointsNoStrangerWhoHasClaimedTheManagersName` and `TestRenewPutsBackNoLineThatIncludesAStrangersPlan` | Their successor had only a name server. `TestALostWriteThatIsSubmittedAgainAppointsNoStranger` fails if the pin of an `$INCLUDE` line is ignored |
+| `TestAttackByASecondEndAtTheNumberOfALaterEpoch` | Not restored. It began its later epoch by a rejoin, which no longer ends one. With a change of the rules instead it passed, but also without its guard. `TestAttackByASecondEndForAnOperatorThatHasJustBegun` judges that guard's mutation |
+
 Another model read ec2c7cb0, which has those mends. It only adds demands, with one exception: where a queue must show, the longest reading of a second is easier to meet than the last. The gauge's test now demands both.

@@ -12,6 +12,6 @@ The fix for [two-ends](two-ends.md) had a like hole. An operator knew the end th
 **The fix.** An operator that has entered a roster believes no retired signer of an earlier one, unless a checkpoint of a later roster names that one as its `prev`, or its own latest term began there. Its frames note that digest.
 It knows an end that it has signed by its digest too.
 
-**The tests.** `TestAttackByASecondEndAtTheNumberOfALaterEpoch`, `TestAttackByASecondEndInPlaceOfADamagedLedger` and `TestAttackByASecondEndWithTheStateOfTheTrueOne` in the simulator, with two mutations.
+**The tests.** `TestAttackByASecondEndForAnOperatorThatHasJustBegun`, `TestAttackByASecondEndInPlaceOfADamagedLedger` and `TestAttackByASecondEndWithTheStateOfTheTrueOne` in the simulator, with two mutations.
 
 **The cost.** A frame is 32 bytes longer. An operator that has signed a false end now refuses the true one even if they have the same state, until the new roster has certified a checkpoint.
