@@ -19,9 +19,9 @@ type checkedNote struct {
 	ledger.Mark
 }
 
-// NoteIn has a Follower keep a note, in a file, of the pages whose signatures it has checked, and believe the note that it finds there.
-// Signatures are nearly all the work of an audit. The roots are checked again all the same. A note that cannot be read or written
-// only costs that time. Call it before Advance.
+// NoteIn has a Follower record in a file which pages' signatures it has checked, and skip those checks on later runs.
+// Signatures are nearly all the work of an audit. The roots are still checked every time. If the file cannot be read or
+// written, the only cost is time. Call it before Advance.
 func (f *Follower) NoteIn(path string) { f.notePath = path }
 
 func (f *Follower) noteOf(m ledger.Mark) checkedNote {

@@ -12,8 +12,8 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// More than four liars can certify two histories, each of which is sound by itself. Only an auditor that compares a
-// checkpoint with the one that it audited before can notice.
+// More than f liars can certify two histories, each of which passes an audit by itself. An auditor can notice that only
+// by comparing each checkpoint with the one that it audited before.
 
 // A Memory has the checkpoint that was last audited of each shard. The nil Memory has none.
 type Memory map[int]*cert.CertifiedCheckpoint
@@ -21,7 +21,8 @@ type Memory map[int]*cert.CertifiedCheckpoint
 // A Sequel says how a checkpoint relates to the one that was audited before.
 type Sequel struct {
 	After uint64 `json:"after"` // the number of that one
-	// Older is set if it is the earlier of the two. Nothing contradicts the other, which is still the one to remember.
+	// Older is set if the checkpoint just audited is earlier than the remembered one. The two do not contradict each
+	// other, so the later one is still the one to remember.
 	Older bool `json:"older,omitempty"`
 	// Rescues are the versions of the rosters that rescues have made in between, and GivenUp is how many of the pages
 	// that were audited those have not kept.
@@ -52,8 +53,9 @@ func (f *Fork) Error() string {
 		f.Shown.Number, f.Shown.Pages, f.Audited.Number, f.Audited.Pages)
 }
 
-// ErrNoContradiction means that both checkpoints of a Fork are certified, and could be of one history. Only whoever saw
-// the operators go back from one to the other knows that they did.
+// ErrNoContradiction means that both checkpoints of a Fork are certified, but could belong to one history. The Fork
+// then proves nothing to a third party: only whoever saw the operators go back from one to the other knows that they
+// did.
 var ErrNoContradiction = errors.New("the two checkpoints do not contradict each other by themselves")
 
 // Verify returns nil if f proves to anyone that two histories have been certified.

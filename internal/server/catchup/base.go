@@ -60,7 +60,8 @@ func (f *Fetcher) takeBase(ctx context.Context, offer wire.Base) error {
 	return base.Adopt()
 }
 
-// poll returns what the peers offer. It waits only until the rest of them could not change which bases have enough offers.
+// poll returns the bases that the peers offer. It stops waiting once the remaining replies could not change which bases
+// have enough offers.
 func (f *Fetcher) poll(ctx context.Context) (offers [][]wire.Base) {
 	ctx, cancel := context.WithTimeout(ctx, pollPatience)
 	defer cancel()

@@ -59,7 +59,8 @@ func (f *Fetcher) downloadInto(ctx context.Context, target *cert.Checkpoint, bas
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
 	for {
-		// Replies may have piled up behind a slow disk. Peers are judged only after those.
+		// Replies may have piled up behind a slow disk. They are taken first, so that no peer is judged late for a
+		// reply that has arrived.
 		for range len(f.replies) {
 			d.receive(<-f.replies)
 		}
@@ -160,7 +161,7 @@ func (d *download) appeal(now time.Time) {
 
 func quicker(p, q *peer) int { return cmp.Compare(p.wait(), q.wait()) }
 
-// needy returns the first part that nobody is about to deliver, or a new one, or nil.
+// needy returns the first part that no peer is about to deliver, or else a new part, or nil if none is left.
 func (d *download) needy(now time.Time, patience time.Duration) *part {
 	for _, part := range d.parts[:min(len(d.parts), maxAhead)] {
 		if part.pages == nil && (part.request == nil || now.Sub(part.request.sent) >= patience) {

@@ -45,7 +45,7 @@ type peer struct {
 
 // free reports whether p may be sent a request.
 func (p *peer) free(now time.Time, patience time.Duration) bool {
-	// A slow peer's ranges would be fetched twice, unless there is nobody else to ask.
+	// A slow peer is avoided, since its ranges would be fetched twice. It is still used if there is nobody else to ask.
 	slow := !p.alone && p.took > patience && now.Sub(p.replied) < 4*p.took
 	return !slow && !now.Before(p.resting) && len(p.pending) < p.window && p.silence(now) < patience
 }
@@ -108,7 +108,8 @@ func (p *peer) hangUp(now time.Time) {
 // oneHonest returns how many of the peers are sure to include an honest one. An operator is not among its own peers.
 func oneHonest(peers []*peer) int { return len(peers)/3 + 1 }
 
-// patience returns how long a request may take. Once most peers have served, the median is beyond the reach of a few slow liars.
+// patience returns how long a request may take. It goes by the median of the peers' times, which a few slow liars
+// cannot raise once most peers have served.
 func patience(peers []*peer) time.Duration {
 	var times []time.Duration
 	for _, p := range peers {

@@ -12,7 +12,8 @@ import (
 )
 
 const (
-	// repairTurn is how long one gap may keep the other gaps, and any Reach, waiting. Perhaps nobody has its pages.
+	// repairTurn is how long the repair of one gap may keep the other gaps, and any Reach, waiting. A limit is needed
+	// because no peer may have that gap's pages.
 	repairTurn = 5 * time.Second
 	// repairPause is how long Repair waits before it tries such a gap again.
 	repairPause = 5 * time.Second

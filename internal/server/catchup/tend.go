@@ -20,7 +20,8 @@ func Tend(ctx context.Context, l *ledger.Ledger) {
 	}
 }
 
-// scrubEvery is how often a server reads all its pages. One that nobody asks for could otherwise go bad at one server after another.
+// scrubEvery is how often a server reads and checks all its pages. Otherwise a page that nobody asks for could go bad
+// unnoticed at one server after another.
 const scrubEvery = 24 * time.Hour
 
 // scrub looks for damage in the ledger. It first checks the entries and pages that the start has skipped, and from then

@@ -38,7 +38,8 @@ type Ledger struct {
 	Bytes uint64 `json:"bytes"`
 }
 
-// NeedsOf is the one place that turns a roster's rules into what a machine must have. A test holds the table of docs/sizing.md to it.
+// NeedsOf computes what a machine must have to carry a roster's rules. No other code does that. A test checks the table
+// in docs/sizing.md against it.
 func NeedsOf(r *roster.Roster, stored Ledger) Needs {
 	const (
 		// logBytes is what the leader sends each peer in a second for each seat, in blocks of receipts and in votes.

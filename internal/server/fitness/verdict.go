@@ -32,7 +32,8 @@ const (
 	Enough     Verdict = "ok"
 	Short      Verdict = "short"
 	Unmeasured Verdict = "not measured"
-	// Warning is for an estimate, for a processor with little to spare, and for a few slow links. Their peers may be at fault, or lying, and a registry can do without so few.
+	// Warning is the verdict for an estimate, for a processor with little to spare, and for a few slow links. The peers
+	// at the other end of those links may be at fault, or lying, and a registry can do without a few peers.
 	Warning Verdict = "warning"
 )
 

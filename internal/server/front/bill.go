@@ -11,8 +11,8 @@ import (
 // WriteBytes is how much of a record counts as one small write.
 const WriteBytes = 1024
 
-// spoiltFine is how many claims an envelope with bad shares counts as. The source's updates go on, since operators that cannot judge claims
-// mark every envelope bad.
+// spoiltFine is how many claims a source is charged for an envelope with bad shares. Its updates are not held back:
+// operators that cannot judge claims mark every envelope bad, so the source may be innocent.
 const spoiltFine = 200
 
 // A Bill charges a source for costs that show only in the replies to one connection's writes. It is safe for concurrent

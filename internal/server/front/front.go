@@ -65,7 +65,8 @@ func lifeOf(m wire.Message) time.Duration {
 	return 0
 }
 
-// Refuse turns down all of a request. Each refusal is as much work as a message, and the source pays for it as for one.
+// Refuse refuses every item of a request. Each refusal is as much work as a message, so the source is charged one
+// message for each.
 func Refuse(to Sender, source *admit.Source, m wire.Message, reason wire.Reason) {
 	var id uint64
 	switch m := m.(type) {
@@ -115,8 +116,8 @@ type Shard struct {
 	Seats      roster.Size // decides the form of an envelope
 }
 
-// Screen refuses those of a client's writes that can be refused at a glance, and returns the rest. It returns copies, so that
-// whoever keeps a write does not keep the whole message with it.
+// Screen refuses those of a client's writes that fail the cheap checks, and returns the rest. It returns copies, so
+// that keeping one write does not keep the whole message in memory.
 func (sh Shard) Screen(to Sender, source *admit.Source, m *wire.Submit) (envelopes []seal.Envelope, updates []*record.Record) {
 	refuse := func(digest record.Digest, reason wire.Reason) {
 		to.Send(refusal(0, digest, reason))

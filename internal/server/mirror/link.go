@@ -35,7 +35,8 @@ type link struct {
 	double  double
 	budget  admit.Budget  // limits the messages that are read, on both connections
 	newest  atomic.Uint64 // the last question that the operator has made a statement on
-	// hasForged is set once the operator has sent a bad signature. Its statements are then verified alone, or it could spoil every batch.
+	// hasForged is set once the operator has sent a bad signature. Its statements are then verified one by one, since a
+	// bad signature makes a whole batch fail.
 	hasForged atomic.Bool
 }
 
@@ -109,7 +110,7 @@ func (l *link) keepUp(hungUp <-chan struct{}) {
 	}
 }
 
-// checkSeat hangs up if the seat has gone to another key. The next attempt reaches the newcomer.
+// checkSeat hangs up if the seat has gone to another key. The next dial then reaches the seat's new operator.
 func (l *link) checkSeat() {
 	if conn := l.current(); conn != nil && (*conn).Remote().Key != l.service.Verifier.Roster().Operators[l.seat].Key {
 		(*conn).Close()

@@ -249,7 +249,8 @@ func (r *round) fail(err error) {
 	}
 }
 
-// deadlineGrain is how late a lookup may be told of its deadline. Each has its own, and the round would otherwise be searched once for each.
+// deadlineGrain is how late a lookup may be told that its deadline has passed. Each lookup has a deadline of its own,
+// and without this rounding the round would be searched once for each.
 const deadlineGrain = 10 * time.Millisecond
 
 // expire ends the lookups whose deadlines have passed, and sets a timer for the next.

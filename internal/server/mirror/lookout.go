@@ -15,7 +15,8 @@ import (
 const (
 	// askFor is how long a server waits for a quorum to show their checkpoints, before it takes itself to be in an outage.
 	askFor = 3 * time.Second
-	// pagePatience is how long a server believes that it is catching up, on one operator's word, while no page comes.
+	// pagePatience is how long a server goes on believing that it is behind, on the word of one operator, while no page
+	// arrives.
 	pagePatience = 10 * time.Second
 	// silentAfter is how long an operator counts as reachable after it was last heard. It is asked something every keepAlive.
 	silentAfter = 2 * keepAlive
@@ -146,7 +147,7 @@ func lacks(have, k *cert.CertifiedCheckpoint) bool {
 	return have == nil || trust.Precedes(have, k) && have.LogRoot != k.LogRoot
 }
 
-// review returns why the ledger is unfit to answer from, or else when it was last known to be up to date.
+// review returns why the ledger is unfit to answer from or, if it is fit, when it was last known to be up to date.
 func (o *lookout) review() (current time.Time, unfit error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()

@@ -134,8 +134,9 @@ type census struct {
 	listed bool
 }
 
-// recentSurvey returns the last survey, or a new one if that is too old. A new one is made in a shard that this mirror can follow, since
-// in one that is down every neighbour would seem useless. A neighbour that lacks some other shard is found out there, like any that fails.
+// recentSurvey returns the last survey, or a new one if that is too old. A new one is made in a shard that this mirror
+// can follow, since in a shard that is down every neighbour would seem useless. If a neighbour lacks some other shard,
+// that shard's follower finds out and leaves it, like any neighbour that fails.
 func (m *standalone) recentSurvey(ctx context.Context, oldest time.Duration) (found []*neighbour, listed bool) {
 	c := &m.census
 	c.turn <- struct{}{}

@@ -255,8 +255,8 @@ func (q *question) behind() (behind []*lookup) {
 	return behind
 }
 
-// lighten refuses the open lookups of sources that ask for much, if too many records are held. A mob that asks for large
-// records while they are being updated could otherwise have the mirror hold one for each of maxNames.
+// lighten refuses the open lookups of the sources that ask for most, if too many records are held in memory. Otherwise
+// a mob that asks for large records while they are being updated could make the mirror hold maxNames of them.
 func (q *question) lighten() {
 	if q.readAhead.Load() <= 2*maxReadAhead {
 		return

@@ -16,11 +16,12 @@ import (
 // These bound the certificates that a mirror fetches ahead of its ledger. Beyond them a name waits for the next
 // checkpoint, which is slower but as good.
 const (
-	// With maxRecent records that the ledger lacks, no more are asked for until it advances. Operators build certificates in
-	// the loop that makes checkpoints, so the later those are, the less they must be asked.
+	// Once the mirror holds maxRecent records that its ledger lacks, it asks for no more until the ledger advances.
+	// Operators build certificates on the same loop that makes checkpoints, so they must be asked less when checkpoints
+	// are late.
 	maxRecent = 4096
-	// maxWantsPerSeat bounds the wants that rest on one operator's word. A want stops counting when its certificate comes, so
-	// this bounds what a liar's invented exceptions can cost in each wantLife.
+	// maxWantsPerSeat bounds the certificates that the mirror is seeking on one operator's word. A want stops counting
+	// when its certificate comes, so this bounds what a liar's invented exceptions can cost in each wantLife.
 	maxWantsPerSeat = 256
 	wantLife        = 3 * time.Second
 	// One owner can use up a seat's whole bound, with updates that only the log can decide. So a source that has caused

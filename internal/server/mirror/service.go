@@ -34,8 +34,8 @@ const (
 	maxNames     = 1 << 16
 	maxQuestions = 2048
 	maxReading   = 8
-	// maxWait is how long asks may wait for their turn to be proved. Refused so soon, they have cost next to nothing, and
-	// their readers can still turn elsewhere.
+	// maxWait is how long an ask may wait for its turn to be proved. An ask that is refused this soon has cost next to
+	// nothing, and its reader still has time to try another server.
 	maxWait = 50 * time.Millisecond
 	// A source with at most fewNames under way is served even beyond maxNames and maxQuestions, up to twice those, so that no
 	// flood shuts it out.
@@ -86,8 +86,8 @@ type Service struct {
 	recent  *recent
 	reading chan struct{} // holds a token for each read in its turn
 	proving chan struct{} // holds one for each question that reads the ledger, so that an overload queues here and not for the processor
-	// Strangers have queues for pages apart from operators, certified mirrors and trusted networks. Anyone can be a stranger many
-	// times over, and in one queue a mob could keep an operator from ever catching up.
+	// Strangers queue for pages separately from operators, certified mirrors and trusted networks. Anyone can pose as
+	// many strangers, so in a single queue a mob could keep an operator from ever catching up.
 	pages, strangersPages *pages
 	lookout               *lookout
 
@@ -219,8 +219,8 @@ func (s *Service) pagesFor(source *admit.Source) *pages {
 	return s.strangersPages
 }
 
-// inTurn runs a read when few others are running. Thousands at once would each hold a reply that no pool has counted yet,
-// and leave the rest of the process little of the processor.
+// inTurn runs a read once few others are running. Thousands of reads at once would each hold a reply that no memory
+// limit has counted yet, and would starve the rest of the process of processor time.
 func (s *Service) inTurn(read func()) {
 	s.reading <- struct{}{}
 	defer func() { <-s.reading }()
@@ -301,7 +301,8 @@ func (s *Service) admit(a *ask) (wire.Reason, obstacle, bool) {
 	return 0, 0, true
 }
 
-// hasRoom reports whether an ask can be taken on. No source may have more under way than is left for the others.
+// hasRoom reports whether an ask can be taken on. No source may have more under way than the room that is left for all
+// the others.
 func (s *Service) hasRoom(a *ask) bool {
 	own, all := int(a.source.Asking.Load())+len(a.Names), s.names+len(a.Names)
 	switch {

@@ -57,8 +57,8 @@ func (s *Service) Standing() (current time.Time, unfit error) {
 	return s.lookout.review()
 }
 
-// Greeting returns the checkpoint to show in a handshake, or nil. A client takes it for proof of the roster that certified it, so
-// it is withheld once the server knows of a later roster.
+// Greeting returns the checkpoint to show in a handshake, or nil. A client takes that checkpoint as proof that its
+// roster is current, so it is withheld once the server knows of a later roster.
 func (s *Service) Greeting() *cert.CertifiedCheckpoint {
 	k := s.Ledger.Checkpoint()
 	if k == nil || k.Time == 0 || k.Certificate == nil || k.Certificate.Members[0].Header.Roster != s.Verifier.Roster().Version() {
@@ -67,8 +67,9 @@ func (s *Service) Greeting() *cert.CertifiedCheckpoint {
 	return k
 }
 
-// followRoster is where a Service acts on a change of roster. All that it has been told until then may have come from keys that were
-// retired already, so it drops that, and asks again. Its questions drop their own statements, and the lookout judges the ledger.
+// followRoster acts on a change of roster. Everything that the Service was told before may have come from keys that
+// were already retired, so it drops that and asks again. Open questions drop their own statements, and the lookout
+// judges the ledger again.
 func (s *Service) followRoster() {
 	s.following.Lock()
 	defer s.following.Unlock()

@@ -62,8 +62,8 @@ func (q *question) verifyAlone(s *cert.Statement) bool {
 	return err == nil
 }
 
-// hear takes an operator's reply. It seeks the certificates for a statement's exceptions before the signature has been checked, since the
-// connection shows whose word they are.
+// hear takes an operator's reply. It starts to fetch the certificates for a statement's exceptions before the signature
+// has been checked, since the connection already shows which operator sent them.
 func (q *question) hear(r reply) {
 	s := r.statement
 	q.took[r.seat] = max(1, time.Since(q.began))

@@ -10,14 +10,15 @@ import (
 	"github.com/ark-registry/ark/internal/net/wire"
 )
 
-// While four operators give no useful statement, a question needs all the other nine, and a packet lost on the way to or from
-// any of them costs a round trip. The mirror then asks the far ones twice, on two connections. See journal/lookup-tail.md.
+// While four operators give no useful statement, a question needs all the other nine, and a packet lost on the way to
+// or from any of them costs a round trip. The mirror then asks the distant operators twice, on two connections. See
+// journal/lookup-tail.md.
 const (
-	// twiceFor is how long it does so after a question that had no operator to spare.
+	// twiceFor is how long the mirror goes on asking twice after a question that needed every operator that replied.
 	twiceFor = 5 * time.Second
 	// An operator that replies within nearby is not asked twice, since a lost packet costs little on so short a path.
 	nearby = 100 * time.Millisecond
-	// keepingUp is how many questions an operator may be behind the quorum, and still be one to spare.
+	// keepingUp is how many questions an operator may be behind the quorum, and still count as a spare.
 	keepingUp = 4
 )
 
@@ -74,8 +75,9 @@ func (l *link) runDouble(ctx context.Context) {
 	})
 }
 
-// review is called when a question's first name can be answered. It has the far operators asked twice from now on, unless one that
-// has not replied yet is close behind. A mirror that the operators limit cannot afford that.
+// review is called when a question's first name can be answered. It decides whether to ask distant operators twice from
+// now on. It does so unless an operator that has not replied yet is close behind, and could serve as a spare. A mirror
+// whose lookups the operators limit cannot afford to ask twice.
 func (q *question) review(now time.Time) {
 	if q.Lookups > 0 {
 		return

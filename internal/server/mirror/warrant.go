@@ -11,8 +11,8 @@ import (
 	"github.com/ark-registry/ark/internal/net/wire"
 )
 
-// A relay asks its operator for a new warrant. The operator gives one only to a key that its administrator lists, so a thief with a
-// relay's key gains no time once that is no longer listed.
+// A relay asks its operator for a new warrant. The operator gives one only to a key that its administrator lists, so a
+// thief of a relay's key gets no renewal once the key has been taken off the list.
 
 // renewEvery is how often a relay asks while its warrant holds. Without one that holds, it asks every keepAlive.
 const renewEvery = time.Hour
@@ -39,8 +39,8 @@ func (m *standalone) lastSeatOf(w *warrant.Warrant) (seat int, found bool) {
 	return 0, false
 }
 
-// recallWarrant begins with the warrant that was last renewed, if the given one no longer holds. A relay without one is a stranger, whom
-// a mob can keep away from its operator.
+// recallWarrant loads the warrant that was last renewed, if the configured one no longer holds. A relay without a
+// warrant counts as a stranger, and a mob could keep it from reaching its operator.
 func (m *standalone) recallWarrant() {
 	_, lapsed := m.seatOf(m.Seat.Warrant())
 	if w := m.Renewed; w != nil && w.Mirror == m.Seat.Key.Public() && lapsed != nil && w.Verify(m.verifier.ID(), time.Now()) == nil {
@@ -88,8 +88,9 @@ func (m *standalone) redialOperators(ctx context.Context) {
 	}
 }
 
-// improves reports whether a new warrant is worth taking. Servers end a connection when the warrant that it began with expires, so a
-// relay takes one only when a third of the last has run out, or if its addresses have changed.
+// improves reports whether a new warrant is worth taking. Servers end a connection when the warrant that it began with
+// expires, so each new warrant costs a round of reconnections. A relay therefore takes one only when a third of the
+// present one's time has run out, or if its addresses have changed.
 func improves(offered, present *warrant.Warrant) bool {
 	moved := offered.Addr != present.Addr || offered.URL != present.URL
 	return moved || time.Until(present.Expiry()) < time.Until(offered.Expiry())/3*2

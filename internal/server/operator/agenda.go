@@ -26,8 +26,9 @@ func votesOf(seat int) party { return party(roster.MaxSeats + seat) }
 
 func (p party) isVotes() bool { return p >= votesOf(0) && p < ownMirrors }
 
-// An agenda is the events that wait for the loop. The party that has had least of the loop's time goes next, and within a party
-// its senders take turns. So when the loop is full, it is those who fill it that wait. It is safe for concurrent use.
+// An agenda holds the events that wait for the loop. The party that has had least of the loop's time goes next, and
+// within a party its senders take turns. So when the loop is overloaded, the parties that overload it are the ones that
+// wait. It is safe for concurrent use.
 type agenda struct {
 	ready chan struct{} // has a token whenever an event has been added
 
@@ -44,11 +45,13 @@ type agendaLine struct {
 	drained bool          // it has had nothing waiting at some moment since the loop last asked
 }
 
-// writersWeight gives the writers, the sponsors and the seat's own mirrors each as much of a full loop as so many seats.
+// writersWeight is how many seats' shares of an overloaded loop go to each of three parties: the writers, the sponsors
+// and the seat's own mirrors.
 const writersWeight = 4
 
-// votesHeadStart is how much of the loop's time a seat's votes may take ahead of all other parties. Without it, each vote in a
-// queue would wait for a long event of every other party. A liar who sends votes without end gains this once.
+// votesHeadStart is how much of the loop's time a seat's votes may take ahead of all other parties. Without it, each
+// vote in a queue would wait for one long event of every other party. A liar who sends votes without end gets the head
+// start only once.
 const votesHeadStart = 2 * time.Millisecond
 
 // Events are timed by the wall clock, so one seems to take tens of milliseconds if the kernel takes the loop's core

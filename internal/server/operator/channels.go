@@ -32,7 +32,8 @@ type channelPlan struct {
 	bytes    allotment
 }
 
-// An allotment is a number of bytes that grows with the roster's rates: a fixed part, and so many seconds of one full lane.
+// An allotment is a number of bytes that grows with the roster's rates: a fixed part, plus some seconds' worth of one
+// full lane.
 type allotment struct{ fixed, laneSeconds int }
 
 func (a allotment) under(rules roster.Rules) int64 {
@@ -77,16 +78,17 @@ var linkIDs = func() (ids []linkID) {
 	return ids
 }()
 
-// budgets are what one peer may send on each channel. They follow the rules, or a roster that raised the lanes' rates would have
-// honest peers throttled until every operator had restarted. They are safe for concurrent use.
+// budgets are what one peer may send on each channel. They follow the roster's rules. If they were fixed at the start,
+// a roster that raised the lanes' rates would have honest peers throttled until every operator had restarted. They are
+// safe for concurrent use.
 type budgets struct {
 	mu              sync.Mutex
 	rules           roster.Rules // the rules for which the budgets were made
 	messages, bytes [wire.Channels]admit.Budget
 }
 
-// spend waits until the peer can afford a message of so many bytes, and returns for how long. Time that merely passed on a
-// busy machine is not counted, or honest peers would seem to overspend.
+// spend waits until the peer's budget covers a message of the given size, and returns how long the budget required it
+// to wait. Extra delay on a busy machine is not counted, or honest peers would seem to overspend.
 func (b *budgets) spend(ctx context.Context, rules roster.Rules, channel wire.Channel, size int) (waited time.Duration, _ error) {
 	b.mu.Lock()
 	if rules != b.rules {

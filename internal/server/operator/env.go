@@ -123,8 +123,9 @@ const catchUpPatience = 10 * time.Second
 // repairPatience is how long the node waits for a damaged record that it needs. If no peer has served its page by then, the operator stops.
 const repairPatience = 20 * time.Second
 
-// repair mends the ledger until the operator stops. A ledger whose disk has failed says so again at its next write, and that stops the node.
-// It has a fetcher of its own, since liars can drag out a catch-up for longer than the node waits for a record.
+// repair mends the ledger until the operator stops. It need not report a failed disk: the ledger's next write fails
+// too, and that stops the node. repair has a fetcher of its own, since liars can drag out a catch-up for longer than
+// the node waits for a record.
 func (o *Operator) repair() {
 	fetcher := catchup.New(o.ledger, o.dialPeer, int(o.verifier.Size()), o.node.Seat(), o.cfg.Log)
 	defer fetcher.Close()

@@ -23,7 +23,8 @@ type letter struct {
 	message wire.Message
 }
 
-// An outbox holds so many batches of at most so many letters. When it is full the loop waits, and so takes in no more than can be answered.
+// An outbox holds at most outboxBatches batches of batchLetters letters. When it is full the loop waits, and so takes
+// in no more requests than it can answer.
 const outboxBatches, batchLetters = 256, 256
 
 func newOutbox() *outbox { return &outbox{batches: make(chan []letter, outboxBatches)} }

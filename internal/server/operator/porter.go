@@ -16,8 +16,9 @@ import (
 	"github.com/ark-registry/ark/internal/server/porter"
 )
 
-// The operator accepts every call itself, so that its peers never depend on the porter. It keeps those that it has reason to expect, and
-// hands over the rest before their handshakes. It starts the porter when the first such call comes, and serves them itself while it has none.
+// The operator accepts every connection itself, so that its peers never depend on the porter. It keeps the connections
+// that it has reason to expect, and hands the rest to the porter before their handshakes. It starts the porter when the
+// first such connection comes, and serves them itself while it has no porter.
 
 const (
 	// helloPatience is how long a caller may stay silent.

@@ -73,7 +73,8 @@ func newQuestions() *questions {
 	return &questions{arrived: make(chan struct{}, 1), shares: map[*admit.Source]int{}}
 }
 
-// push reports whether there was room. No source may have more queued than is left for the others.
+// push queues a question, and reports whether there was room. No source may have more queued than the room that is left
+// for all the others.
 func (qs *questions) push(s *session, q *wire.Question) bool {
 	cost := costOf(q)
 	qs.mu.Lock()

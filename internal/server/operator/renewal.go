@@ -5,8 +5,8 @@ import (
 	"github.com/ark-registry/ark/internal/net/wire"
 )
 
-// warrantsFor answers a GetWarrants. A warrant is renewed only for the caller that has shown its key in the handshake, and never
-// for one that has been revoked, whose file the administrator may have forgotten.
+// warrantsFor answers a GetWarrants. A warrant is renewed only for a caller that has shown the warrant's key in the
+// handshake. It is never renewed for a revoked key, even if the administrator has forgotten to remove that key's file.
 func (o *Operator) warrantsFor(s *session, m *wire.GetWarrants) []*warrant.Warrant {
 	if !m.Renew {
 		return o.mirrors.warrants()

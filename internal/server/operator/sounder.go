@@ -26,8 +26,8 @@ const (
 	pathAge = 30 * time.Second
 )
 
-// A sounder measures the queues on the way to one peer and back, by how much longer pings take than they can. It has a connection of
-// its own, so that no message is ahead of them. It is safe for concurrent use.
+// A sounder measures the queues on the way to one peer and back, by how much longer its pings take than the quickest.
+// It has a connection of its own, so that no message is ahead of its pings. It is safe for concurrent use.
 type sounder struct {
 	mu    sync.Mutex
 	conn  transport.Conn // nil while there is none

@@ -6,9 +6,9 @@ import (
 	"github.com/ark-registry/ark/internal/net/wire"
 )
 
-// StepDown prepares for an orderly stop, and should be called just before the context of Run is cancelled. If the operator leads,
-// its peers would otherwise hold every claim up until its silence had lasted for their patience. StepDown tells them, and returns
-// once another seat leads, or after stepDownWithin. It is safe for concurrent use.
+// StepDown prepares for an orderly stop, and should be called just before the context of Run is cancelled. If a leader
+// just stopped, every claim would wait until its peers had noticed the silence. StepDown tells them at once, and
+// returns when another seat leads, or after stepDownWithin. It is safe for concurrent use.
 func (o *Operator) StepDown() {
 	if o.Status().State != wire.Live {
 		return

@@ -15,12 +15,13 @@ import (
 // every client's connection.
 const mostBacklog, backlogPause = 16 << 20, 10 * time.Millisecond
 
-// Watches are answered long after they were begun, and tens of thousands can fall due together. So a watcher whose outcome finds more than
-// mostForWatches waiting loses its connection, as one that does not read would.
+// Watches are answered long after they were begun, and tens of thousands can fall due together. If more than
+// mostForWatches bytes are waiting on the uplink when a watcher's outcome is ready, the watcher loses its connection,
+// as a client that does not read would.
 const mostForWatches = 4 * mostBacklog
 
-// A visitor is a stranger whose connection the porter holds. It has a goroutine only while one of its requests is being handled, since
-// the collector must look through every goroutine.
+// A visitor is a stranger whose connection the porter holds. It has a goroutine only while one of its requests is being
+// handled, since the garbage collector must scan every goroutine's stack.
 type visitor struct {
 	uplink  transport.Conn
 	number  uint64 // the number by which the porter knows it
@@ -167,7 +168,8 @@ func (v *visitor) send(m *wire.Enclosed) { v.uplink.Send(&wire.Relay{Client: v.n
 // bodies are buffers for replies, which the uplink has copied by the time that Send returns.
 var bodies = sync.Pool{New: func() any { return new([]byte) }}
 
-// Send implements transport.Conn. A reply that cannot be enclosed ends this connection, where the uplink would end everybody's.
+// Send implements transport.Conn. If a reply cannot be encoded for the uplink, only this visitor's connection ends.
+// Failing in the uplink itself would end every visitor's.
 func (v *visitor) Send(m wire.Message) {
 	if _, isWatched := m.(*wire.Outcome); isWatched && transport.Backlog(v.uplink) > mostForWatches {
 		v.Close()

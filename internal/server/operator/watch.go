@@ -16,9 +16,10 @@ import (
 // watchFor is how long an operator listens to one seat of the roster's shard, before it turns to the next.
 const watchFor = 5 * time.Second
 
-// watchRoster follows the roster from the shard that decides it, so that a change reaches this shard even if whoever
-// submitted it never says so. Each operator starts at its own seat and goes round, so liars cannot keep the news from
-// any of them for long, and the first to hear tells its peers. The shard that decides watches the others instead.
+// watchRoster follows the roster from the shard that decides it, so that a change reaches this shard even if its
+// submitter never announces it here. Each operator asks the seats of that shard in turn, starting with its own, so
+// liars cannot hide the news for long. The first operator to hear tells its peers. An operator of the deciding shard
+// watches the other shards instead.
 func (o *Operator) watchRoster() {
 	decides := record.HashName(record.RosterName).Shard(o.verifier.Shards())
 	if decides != o.cfg.Shard {

@@ -96,8 +96,9 @@ func (r *reader) Close() error {
 	return r.conn.Close()
 }
 
-// introduce shows the operator the key of a caller that has one, and waits for its word. The operator hangs up on a peer or a
-// sponsor, and takes the next call from that address itself. Without the wait, a sponsor's first claims would be charged to the public.
+// introduce sends the operator the key of a caller that has shown one, and waits for the operator's reply. If the
+// caller is a peer or a sponsor, the operator has it hung up on, and serves the next call from that address itself.
+// Without the wait, a sponsor's first claims would be charged to the public.
 func (r *reader) introduce(ctx context.Context) error {
 	remote := r.conn.Remote()
 	if err := r.forward(ctx, &wire.Enclosed{Caller: &wire.Caller{Key: remote.Key, Warrant: remote.Warrant}}); err != nil {

@@ -20,8 +20,8 @@ const (
 	// mostUnanswered is how many briefings a porter is sent beyond the last that it has answered. Their pipe has room for those, so the
 	// operator never waits.
 	mostUnanswered = 4
-	// hungAfter is how many it may miss before it counts as hung. They are counted and not timed, since after a pause of the whole
-	// machine it is not the porter that has been slow.
+	// hungAfter is how many briefings a porter may miss before it counts as hung. They are counted and not timed, so
+	// that a pause of the whole machine is not blamed on the porter.
 	hungAfter = 100
 )
 

@@ -87,7 +87,8 @@ func (r *Relay) JoinForRequest(client Client, source *admit.Source) *Caller {
 	return &Caller{relay: r, client: client, source: source, bill: front.Bill{NoHandshake: true}}
 }
 
-// Leave stops the replies. The source still pays for them, or a forger could hang up before it is fined.
+// Leave stops the replies to a caller. Its source is still charged for them, or a forger could avoid its fine by
+// hanging up.
 func (c *Caller) Leave() {
 	c.relay.mu.Lock()
 	defer c.relay.mu.Unlock()
@@ -144,7 +145,7 @@ func (c *Caller) pass(m wire.Message, cost int) {
 	}
 }
 
-// send puts a request on the uplink. No source may have more of maxUntaken than is left for the others.
+// send puts a request on the uplink. No source may use more of maxUntaken than is left for all the others.
 func (r *Relay) send(c *Caller, m wire.Message, cost int) (_ wire.Reason, sent bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -19,13 +19,16 @@ import (
 var (
 	// ErrApplied means that the operator has already run under the rescue's roster. Starting it afresh would erase its votes.
 	ErrApplied = errors.New("this operator has already run since that rescue")
-	// ErrHaltedAgain is ErrApplied for an operator that cannot just be started. Only a person knows whether its new survey is part of another rescue.
+	// ErrHaltedAgain is ErrApplied for an operator that has halted again since, and so cannot just be started. Only a
+	// person knows whether its new survey is part of another rescue.
 	ErrHaltedAgain = fmt.Errorf("%w, and has then halted again", ErrApplied)
 	// ErrOtherChange means that the operator may have voted under the rescue's version, and so cannot start afresh under it.
 	ErrOtherChange = errors.New("this operator has followed a change of roster that the rescue gives up")
-	// ErrOtherChain is for an operator whose rosters are as firm as the rescue. If it ran, it would show a fork to every client that reached it.
+	// ErrOtherChain means that the operator has followed a chain of rosters that contradicts the rescue's, and is as
+	// well founded. If it ran, it would show a fork to every client that reached it.
 	ErrOtherChain = errors.New("this operator has followed two or more changes of roster, or another rescue, that this rescue gives up")
-	// ErrNotHalted means that nothing shows the operator not to have run since: its log may have been lost after the rescue.
+	// ErrNotHalted means that the operator has not halted, so it may have run since the rescue. An empty log does not
+	// show otherwise, since the log may have been lost.
 	ErrNotHalted = errors.New("this operator has not halted for a rescue")
 )
 
@@ -118,7 +121,8 @@ func restartLedger(fs disk.FS, v *cert.Verifier, restart cert.Restart, carried [
 
 // copyLedger brings l to a restart or to the checkpoint before it, with the pages in other directories.
 func copyLedger(l *ledger.Ledger, v *cert.Verifier, restart cert.Restart, dirs []disk.FS) error {
-	// A restart has no certificate. Whatever a liar had put in that place would be stored and served with it.
+	// A restart has no certificate, so a copy that has one is not wanted. Whatever a liar had put in that place would
+	// be stored and served with the checkpoint.
 	wanted := func(k *cert.CertifiedCheckpoint) bool {
 		return k != nil && (k.Digest() == restart.Checkpoint.Prev || k.Checkpoint == restart.Checkpoint && k.Certificate == nil)
 	}

@@ -46,8 +46,9 @@ func head(v *cert.Verifier, dir disk.FS) (*cert.CertifiedCheckpoint, error) {
 	return k, err
 }
 
-// newestLedger opens the sound ledger with a shard's newest checkpoint. Opening checks every page against that, and any
-// directory may be a liar's, so those that fail are passed over. checkBase notices if one of them mattered.
+// newestLedger opens the sound ledger that has a shard's newest checkpoint. Opening checks every page against the
+// checkpoint. Any directory may be a liar's, so those that fail are skipped. checkBase notices if a skipped one had a
+// newer checkpoint.
 func newestLedger(v *cert.Verifier, shard int, dirs []disk.FS) (*ledger.Ledger, error) {
 	heads := map[disk.FS]*cert.CertifiedCheckpoint{}
 	for _, dir := range dirs {

@@ -25,7 +25,8 @@ const (
 	// marked and endorsed rest on the word of one operator's log, from a release that stored no proofs.
 	marked
 	endorsed
-	// first means that nine have marked it first. No rival was then certified on the fast path in that epoch, but the executor may have taken one.
+	// first means that a quorum have marked the record first. No rival can then have been certified on the fast path in
+	// that epoch, but the executor may have given the slot to one.
 	first
 	settled // It has a certificate, or has won in the log.
 )

@@ -10,8 +10,9 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// A change of roster may have been certified just as the disks were lost, so that no source has its certificate. The rescue then takes
-// its version, and must not undo it. So the rescue's own roster makes that change too.
+// A change of roster may have been certified just as the disks were lost, so that no source has its certificate. The
+// rescue's roster then gets the same version number, and must not undo the change. So the rescue's roster makes that
+// change too.
 
 // errWonChange means that the log proves a change of roster which has no certificate, and which the plan has yet to
 // include.

@@ -60,9 +60,10 @@ func Learn(v *cert.Verifier, from Sources) (warnings []string, _ error) {
 // ErrTwoChains means that the sources of a plan disagree about the changes of roster, and nothing in them shows which are true.
 var ErrTwoChains = errors.New("there are two chains of rosters")
 
-// rivals reports whether another verifier's chain leaves v's, and could be the true one. It cannot if it contradicts the changes that
-// were handed out with the genesis file. Nor can a single ordinary change, if v's chain goes further: one liar's offline key can make a
-// rival of a change, but honest keys sign nothing that follows it.
+// rivals reports whether another verifier's chain of rosters branches off v's, and could be the true one. It cannot be
+// if it contradicts the changes that were handed out with the genesis file. Nor can it if the branch is a single
+// ordinary change and v's chain goes further: one liar's offline key can make a rival of a change, but honest keys sign
+// nothing that follows the rival.
 func rivals(v, other *cert.Verifier) bool {
 	ours, theirs := v.Changes(0), other.Changes(0)
 	for i, change := range theirs[:min(len(ours), len(theirs))] {

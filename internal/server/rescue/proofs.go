@@ -16,8 +16,8 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// This file finds out what the surveys' proofs show. Each part of them is named by its hash or has nine signatures, so it does not
-// matter whose survey it comes from.
+// This file finds out what the proofs in the surveys show. Every part of a proof is named by its hash or has a quorum
+// of signatures, so it does not matter whose survey it comes from.
 
 // A pool holds the proofs of all the surveys of one shard.
 type pool struct {

@@ -15,7 +15,8 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// This file has the two cases in which a plan takes records on a party's word, and liars can therefore add some. Neither outranks a proof.
+// This file has the two cases in which a plan takes records on one party's word, so that liars can add some. Such a
+// record never displaces one that has a proof.
 
 // mayLackProofs reports whether operators may have run under a roster with a release that stored no proofs. None of those can
 // take part under revision 3.
@@ -84,8 +85,9 @@ func (c *candidates) addUnproven(r *record.Record, s standing, source string) {
 	}
 }
 
-// addPages takes the records that some copies of a ledger have beyond the base. No checkpoint vouches for them, and a copy may be a liar's.
-// What seems a page may also be a stranger's data. That shows only in a copy which is damaged just there, so the rival in most copies wins.
+// addPages takes the records that some copies of a ledger have beyond the base. No checkpoint vouches for them, and a
+// copy may be a liar's. In a damaged copy, a stranger's record data can even look like a page. That happens only in a
+// copy that is damaged at just that place, so among rivals the one in most copies wins.
 func (c *candidates) addPages(dirs []disk.FS) error {
 	copies := map[record.Digest]uint64{}
 	for _, dir := range dirs {

@@ -17,8 +17,8 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// The bills are in the ledger and in the executor's state, which only a running operator can read. So it keeps a copy for
-// statements, and makes again whatever is missing of that.
+// The bills are in the ledger and in the executor's state, which only a running operator can read. So the operator
+// keeps a copy of them in files, from which statements are made, and rewrites any part of the copy that is missing.
 
 var headFormat = disk.Format{Kind: "bills", Version: 1, Dispensable: true}
 

@@ -17,8 +17,8 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// TagOf returns what a seat marks a sponsor's envelopes with. It follows from the key, so a seat that has lost all its
-// files still knows whose a tag is. The public's key and tag are zero.
+// TagOf returns the tag with which a seat marks a sponsor's envelopes. The tag is derived from the sponsor's key, so a
+// seat that has lost all its files can still tell whose a tag is. The public's key and tag are zero.
 func TagOf(seat int, sponsor record.PublicKey) wire.Tag {
 	if sponsor == (record.PublicKey{}) {
 		return wire.Tag{}

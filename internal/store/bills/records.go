@@ -9,7 +9,8 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// In Punycode a 9 can never be the last digit of a number, so no version of Unicode lets anybody claim such a name.
+// These make a name that nobody can claim. In Punycode a 9 can never be the last digit of a number, so the name is
+// invalid in every version of Unicode.
 const prefix, suffix = "xn--bills-", "-9" + record.Suffix
 
 // notary signs the sheets, since a record needs a signature. Its key is no secret: operators refuse updates of the

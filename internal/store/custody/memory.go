@@ -51,8 +51,9 @@ type Trust uint64
 const (
 	// Doubted means that there is no such evidence.
 	Doubted Trust = iota
-	// Declared means that a person began this log, or gave it to a new key, and so said that the key has signed nothing that it lacks.
-	// That is easily said twice, so it holds only until the key's peers are seen to have begun without it.
+	// Declared means that a person began this log, or gave it to a new key, and so asserted that the key has signed
+	// nothing that the log lacks. A person can easily assert that twice by mistake, so it holds only until the key's
+	// peers are seen to have begun without it.
 	Declared
 	// Intact means that the log is the last that the key wrote here, and that a run on it was proven or vouched for.
 	Intact
@@ -94,8 +95,8 @@ func (m *memo) Code(c *codec.Codec) {
 	c.Bool(&m.halted)
 }
 
-// describes reports whether a note is of the directory as it is. The log may go further, by a frame that was written just before a kill.
-// Nobody has been told of that frame, since the note is written first.
+// describes reports whether the note in memory matches the directory as it is now. The log may be longer by one frame
+// that was written just before a kill. That is harmless: nothing in a frame is sent until the note has been written.
 func (m memo) describes(r *records) bool {
 	ofThisRun := !r.unstamped() && (r.stamp.run == m.run || r.stamp.run == m.earlierRun)
 	return ofThisRun && !r.stampDamaged && m.segment+m.size > 0 && r.reaches(m.position) && !differ(m.born, r.segments[m.segment].born)
@@ -243,8 +244,9 @@ func (d *Dir) createMemo() error {
 	return nil
 }
 
-// keepMemo makes the note again if its file has been deleted, as systemd does to a user's files in /dev/shm at a logout.
-// The next start would otherwise be like one after a boot. If that fails, the next call tries again.
+// keepMemo makes the note again if its file has been deleted, as systemd does to a user's files in /dev/shm at a
+// logout. Otherwise the next start would be treated like one after a reboot. If keepMemo fails, the next call tries
+// again.
 func (d *Dir) keepMemo() {
 	d.memoLock.Lock()
 	defer d.memoLock.Unlock()

@@ -51,8 +51,8 @@ type segment struct {
 	openingNoted bool
 }
 
-// Sync returns only once the guard's note is durable too. A power cut can blank a frame that had been synced, and without the note
-// that would pass for a write which nobody was told of.
+// Sync returns only once the rollback guard's note is durable too. A power cut can blank a frame that had been synced.
+// Without the note, that frame would pass for a torn write whose contents were never sent.
 func (s *segment) Sync() error {
 	if err := s.File.Sync(); err != nil {
 		return err
@@ -73,8 +73,9 @@ func (s *segment) noteOpening() error {
 	return openingFormat.Write(s.dir.Dir, &found)
 }
 
-// cutFailedWrite cuts off a frame whose sync has failed, if the disk shows stale bytes or an error in its place. The log would take
-// that for damage, and the operator would lose its memory. The note in memory must describe the log: nobody was told of what follows it.
+// cutFailedWrite cuts off a frame whose sync has failed, if the disk shows stale bytes or an error in its place. The
+// write-ahead log would take that for damage, and the operator would count as having lost its memory. The cut is made
+// only if the note in memory describes the log, which shows that nothing after the noted end was sent.
 func (d *Dir) cutFailedWrite() error {
 	r := d.records
 	if !r.logIsDamaged() {

@@ -6,8 +6,9 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// Around a handover two keys may take turns on one guard, each with a directory of its own. The guard notes the progress of only one
-// directory, and each start would make the other look like an old copy. So the note that a start displaces is kept for that other's return.
+// Around a handover, two keys may take turns with one rollback guard, each with a data directory of its own. The guard
+// notes the progress of only one directory, so each start would make the other directory look like an old copy. To
+// prevent that, a start keeps the note that it displaces, for when the other key returns.
 
 var pausedFormat = disk.Format{Kind: "paused", Version: 1} // in the guard
 

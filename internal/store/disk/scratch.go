@@ -8,8 +8,9 @@ import (
 	"slices"
 )
 
-// Scratch returns a view of a directory in which all changes stay in memory. It is how a stranger's copy of a ledger is opened: that may
-// hold links to any file of the machine, and whatever mends it must not write through them. One goroutine at a time may change it.
+// Scratch returns a view of a directory in which all changes stay in memory. A stranger's copy of a ledger is opened
+// this way, since it may hold links to any file of the machine, and mending the ledger must not write through them. One
+// goroutine at a time may change it.
 func Scratch(dir FS) (FS, error) {
 	names, err := dir.List()
 	s := &scratch{dir, map[string]*scratchFile{}}

@@ -19,7 +19,8 @@ type Key string
 // Stamp is in every restart, so that a copy of the pages shows by itself which rescues it has been through.
 const Stamp Key = "stamp"
 
-// In Punycode a 9 can never be the last digit of a number, so no version of Unicode makes such a label valid.
+// These make a name that nobody can claim. In Punycode a 9 can never be the last digit of a number, so the label is
+// invalid in every version of Unicode.
 const prefix, suffix = "xn--rescue-", "-9" + record.Suffix
 
 // notary signs the markers, since a claim needs a signature. Its key is no secret, and nothing rests on it.

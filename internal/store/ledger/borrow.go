@@ -102,8 +102,8 @@ func (g *log) repeated() func(record.Digest) bool {
 	}
 }
 
-// A search walks through two files together. Where they have different pages that both match their headers, only the root can tell
-// which is true, so it goes on with both.
+// A search walks through two files of pages together. Where they have different pages that both match their headers,
+// only the log's root can tell which is true, so the search follows both possibilities.
 type search struct {
 	log        *log
 	sound      uint64 // the pages before this one have been checked against their headers already
@@ -119,7 +119,7 @@ type draft struct {
 	borrowed *loan // the last page that it has taken from the other file
 }
 
-// A loan is a page from the other file. Drafts share those that they took before they parted.
+// A loan is a page that a draft takes from the other file. Drafts share the loans that they took before they diverged.
 type loan struct {
 	number uint64
 	page

@@ -71,8 +71,9 @@ func (g *log) check(first uint64) error {
 	}
 }
 
-// readDamagedHeader finds the true length and hash of page i, if its rows are sound and only a little of its header is not. Without the
-// length, the log would lose its way to all later pages. Without the hash, it could prove none of its other pages to a peer.
+// readDamagedHeader finds the true length and hash of page i, if its rows are sound and only a little of its header is
+// damaged. Without the length, the log could not find any later page. Without the hash, it could prove none of its
+// other pages to a peer.
 func (g *log) readDamagedHeader(i uint64) error {
 	from := position(g.start(i), i) - headerSize
 	if from+headerSize >= g.file.Size() {

@@ -68,8 +68,9 @@ func readHeads(fs disk.FS, v *cert.Verifier) (found heads, _ error) {
 	return found, nil
 }
 
-// KeepSpare has the ledger store each checkpoint twice, from now on and whoever opens it. Nothing else holds the newest certificate, so if
-// every operator lost its only copy, none could fetch it from another. It also mends either file from the other.
+// KeepSpare has the ledger store each checkpoint in two files from now on, whichever program opens it. Only this file
+// holds the newest certificate, so if every operator lost its only copy, none could fetch it from another. KeepSpare
+// also mends either file from the other.
 func (l *Ledger) KeepSpare() error {
 	l.writing.Lock()
 	defer l.writing.Unlock()
@@ -80,8 +81,9 @@ func (l *Ledger) KeepSpare() error {
 	return l.failed
 }
 
-// store durably makes k, whose pages are in the log, the head. The spare comes first, so that to fall back on it never undoes a checkpoint.
-// Each file is replaced whole, so that damage is never mistaken for a torn write and rolled back.
+// store durably makes k, whose pages are in the log, the head. The spare is written first, so that falling back on it
+// never undoes a checkpoint. Each file is replaced whole, so that damage is never mistaken for a torn write and rolled
+// back.
 func (l *Ledger) store(k *cert.CertifiedCheckpoint) error {
 	if err := l.log.sync(); err != nil {
 		return err

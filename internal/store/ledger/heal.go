@@ -9,8 +9,8 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// This file is what happens when an image in use has more damage than its parity makes up for. Whoever needs the lost entries waits until
-// the tree has been built again, since any guess could call a name free that has an owner.
+// This file handles an image in use that has more damage than its parity can repair. Whoever needs the lost entries
+// waits until the tree has been built again, since any guess could call a name free although it has an owner.
 
 var errMisplaced = fmt.Errorf("%w: it has a record in the wrong place", tree.ErrDamaged)
 

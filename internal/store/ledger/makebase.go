@@ -13,8 +13,8 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// This file is how an operator that holds the whole log makes its bases. A newcomer believes a base only because many
-// offer the same one, so the log alone decides where each is cut and what its bytes are.
+// This file is how an operator that holds the whole log makes its bases. A newcomer believes a base only if many
+// operators offer the same one, so where a base is cut, and every byte of it, must follow from the log alone.
 
 const (
 	// Waste is the bytes of rows that later rows have replaced. A base is cut after the page with which the waste since

@@ -275,7 +275,8 @@ func (l *Ledger) openPages(k *cert.CertifiedCheckpoint) (*cert.CertifiedCheckpoi
 		floor = l.floorAfterLoss(b, names)
 	}
 	if floor > 0 && (b == nil || !isFloorOf(b, floor) || b.loadGuide() != nil) {
-		// The log then lacks its first pages, as after any damage. The tables would hide that.
+		// With a damaged base the log lacks its first pages, as after any other damage. The tables would make it look
+		// complete, so they must not be used.
 		l.images.Log.Warn("the ledger's base is damaged, and will be fetched again")
 		b.close()
 		b, floor, tables.skip = nil, 0, 0

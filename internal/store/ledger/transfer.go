@@ -16,8 +16,9 @@ import (
 // MaxRange bounds the bytes of pages in one reply.
 const MaxRange = 4 * MaxPage
 
-// Pages serves a request with as many pages as fit in a reply. It has none if the checkpoint is too old for the request.
-// A damaged ledger serves its sound pages too, or damage in every server's would leave nobody to mend the others.
+// Pages answers a request with as many pages as fit in a reply. It returns none if the ledger's checkpoint is too old
+// for the request. A damaged ledger still serves its sound pages. Otherwise, if every server had some damage, none
+// could mend the others.
 func (l *Ledger) Pages(request *wire.GetPages) *wire.Pages {
 	l.paging.RLock()
 	defer l.paging.RUnlock()
@@ -229,8 +230,9 @@ func (l *Ledger) rewind(target *cert.CertifiedCheckpoint) error {
 	return nil
 }
 
-// refetch sets aside pages that are not those of target, and asks for them again. It begins with those beyond the checkpoint. If that has not helped,
-// the checkpoint's own are false, which can be only if retired keys have signed it.
+// refetch sets aside pages that do not match target, so that they are fetched again. It begins with those beyond the
+// ledger's checkpoint. If that has not helped, the checkpoint's own pages are false, which can happen only if retired
+// keys have signed it.
 func (l *Ledger) refetch(target *cert.CertifiedCheckpoint) error {
 	ownAreFalse := l.refetched || target.Pages == l.indexed
 	now := l.current.Load().stored

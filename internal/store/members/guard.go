@@ -11,9 +11,9 @@ import (
 	"github.com/ark-registry/ark/internal/store/disk"
 )
 
-// An operator that knows only an old roster believes whatever its retired keys sign. So the changes of roster are stored in a
-// second directory too, the rollback guard, which outlives the data directory. Beside them is the number of the newest roster, by which
-// an operator can tell that it has lost them.
+// An operator that knows only an old roster believes whatever that roster's retired keys sign. So the changes of roster
+// are also stored in a second directory, the rollback guard, which outlives the data directory. The version of the
+// newest roster is stored beside them, so that an operator can tell if it has lost them.
 var reachedFormat = disk.Format{Kind: "roster-version", Version: 1}
 
 // ErrRostersLost means that an operator once knew a later roster than any that it can read now.

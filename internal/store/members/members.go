@@ -35,8 +35,8 @@ type caseList []*cert.Evidence
 
 func (l *caseList) Code(c *codec.Codec) { codec.Pointers(c, (*[]*cert.Evidence)(l), math.MaxInt32) }
 
-// SaveRosters durably stores all the changes of roster since the genesis, oldest first. There is no file while there are none, since
-// a damaged one is taken for a sign of some.
+// SaveRosters durably stores all the changes of roster since the genesis, oldest first. It writes no file while there
+// are no changes, since a damaged file would later be taken to mean that some were lost.
 func SaveRosters(fs disk.FS, changes []*cert.Certified) error {
 	if len(changes) == 0 {
 		if err := fs.Remove(rostersFormat.Kind); !errors.Is(err, os.ErrNotExist) {

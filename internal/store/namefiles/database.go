@@ -19,8 +19,9 @@ import (
 )
 
 const (
-	// lease is how long a process keeps the database open. One that has it open for writing shuts all others out, and to open it
-	// for each read would cost a hundred times what the read does.
+	// lease is how long a process keeps the database open. It cannot be long, since a process that has the database
+	// open for writing shuts all others out. But opening it for each read would cost a hundred times what the read
+	// does.
 	lease = 100 * time.Millisecond
 	// stalledAfter is how long a process may keep the database from another, before that one abandons the file. It is far more than
 	// a lease, since the copy of a large home takes seconds.
@@ -189,7 +190,8 @@ func (d *database) create() error {
 func (d *database) lock() (err error) {
 	options := &bbolt.Options{ReadOnly: !d.writable, Timeout: time.Nanosecond, FreelistType: bbolt.FreelistMapType, NoStatistics: true, OpenFile: openExisting}
 	options.InitialMmapSize = leastMapping
-	// The tries are counted, and not the time, or a process that had itself been suspended here would blame the next holder.
+	// The wait is measured in tries, not in time. Otherwise a process that had itself been suspended here would wrongly
+	// find the next holder stalled.
 	for range stalledAfter / pollInterval {
 		if d.db, err = bbolt.Open(d.generation.path(), 0, options); err == nil {
 			return d.db.View(func(tx *bbolt.Tx) error {
