@@ -69,6 +69,6 @@ It then ran 13 operators of one shard as separate processes, installed under `--
 | A restarted operator rejoins if the roster has changed meanwhile | It fetched a checkpoint and went on, and its log showed no rejoin |
 | An operator throws a copied directory away | It sets the log aside, and keeps the ledger |
 | A reader that knows of a new key accepts nothing of the old roster | It still accepts the changes of roster |
-| Amend an upgraded registry to revision 3 | That works, but `ark status` suggests only the next revision, which may be 2 |
+| Amend an upgraded registry to revision 3 | That works, but `ark status` suggested only the next revision, which may be 2. It now names 3 |
 
 The rewrite had also dropped some facts that still hold, and they are back. Among them: a party counts as faulty until it has moved to its new address, a rescue's signature cannot be taken back, a retried claim can undo a release, and a registrar's plans must move with its key.

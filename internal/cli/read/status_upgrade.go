@@ -9,11 +9,11 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// describeUpgrade lists the operators that have yet to state, in every shard, that they can run the next revision of
-// the rules. It returns "" if no operator can. Revisions beyond the next are ignored, since a liar may state any
-// number.
+// describeUpgrade lists the operators that have yet to state, in every shard, that they can run the revision of the
+// rules that is due: this release's newest, or else the one after it. It returns "" if no operator can. Higher revisions
+// are ignored, since a liar may state any number.
 func describeUpgrade(r *roster.Roster, all []client.Status) string {
-	next := r.Rules.Revision + 1
+	next := max(r.Rules.Revision+1, roster.NewestRevision) // Each switch needs the offline keys, so none is spent on a step between.
 	var able, lagging roster.Set
 	for _, s := range all {
 		if s.Revision >= next {
