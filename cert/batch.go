@@ -30,7 +30,8 @@ const (
 // A Kind says what an entry is about, and so what its other fields mean.
 type Kind uint8
 
-// A reader meets only the first three kinds, and a claimant the last. The rest run the log, and reach a reader only inside evidence.
+// A reader meets only the first three kinds, and a claimant also meets KindLosses. The other kinds run the log, and
+// reach a reader only inside evidence.
 const (
 	// KindFastPath endorses one update ahead of the log. Name and Number are its slot, and Digest is the record's.
 	KindFastPath Kind = iota
@@ -61,8 +62,9 @@ func (k Kind) String() string {
 	return [...]string{"early endorsement", "list of winners", "checkpoint", "report", "prepare", "commit", "complaint", "leave", "list of losses"}[k]
 }
 
-// An Entry is one thing that an operator says. Within a life, an honest operator never says two entries that differ in
-// nothing but their digests, unless they are lists of losses, which it does not store.
+// An Entry is one thing that an operator signs, such as a vote or an endorsement. Within a life, an honest operator
+// never signs two entries that differ only in their digests. Lists of losses are the exception, because it does not
+// store them.
 type Entry struct {
 	Kind   Kind
 	Name   record.NameHash // zero, and not encoded, unless the kind is KindFastPath
@@ -108,8 +110,9 @@ func (e *Entry) Hash() record.Digest {
 type Header struct {
 	Shard  int
 	Roster uint64 // version
-	// Epoch is the number of the checkpoint at which the epoch began. No quorum mixes epochs, so what an operator said before
-	// it lost its seat cannot be added to what the others say afterwards.
+	// Epoch is the number of the checkpoint at which the epoch began. All the members of a quorum must have the same
+	// Epoch. So what an operator signed before it lost its seat cannot be combined with what the others sign
+	// afterwards.
 	Epoch     uint64
 	Seat      int
 	Number    uint64 // counts the operator's batches in one Life of this epoch, from 1 above its Start
@@ -149,7 +152,7 @@ func (h *Header) Contradicts(other *Header) bool {
 	return h.Compare(other) == 0 && (h.Count != other.Count || h.Root != other.Root)
 }
 
-// A Batch is everything that an operator says under one fsync and one signature. It must not be modified.
+// A Batch is the entries that an operator stores with one fsync and signs with one signature. It must not be modified.
 type Batch struct {
 	Header  *Header
 	Entries []Entry

@@ -79,8 +79,8 @@ func ListDigest(slots []record.Slot) record.Digest {
 	return sha256.Sum256(buf)
 }
 
-// A CertifiedCheckpoint is a checkpoint with its certificate. Checkpoint 0 has none: the genesis file vouches for it.
-// Nor has one at which a Rescue restarts the shard.
+// A CertifiedCheckpoint is a checkpoint with its certificate. Two kinds have no certificate: checkpoint 0, for which
+// the genesis file vouches, and a checkpoint at which a Rescue restarts the shard.
 type CertifiedCheckpoint struct {
 	Checkpoint
 	Certificate *Quorum
@@ -130,16 +130,18 @@ func Start(genesis *roster.Genesis, shard int) record.Digest {
 	return (&Checkpoint{Shard: shard}).Digest()
 }
 
-// A Certified is a record with what shows it to be the one record of its slot: its own certificate, or else a path to a
-// certified checkpoint. It is what a write returns, and what a certificate file holds.
+// A Certified is a record with the proof that it is the only record of its slot: its own certificate, or else a path to
+// a certified checkpoint. It is what a write returns, and what a certificate file holds.
 type Certified struct {
 	Record      *record.Record
 	Certificate *Quorum
 	Checkpoint  *CertifiedCheckpoint // if there is no Certificate
 	Path        Path
-	// Later links an old version to the one that Certificate or Path is about. It holds the versions after Record.
+	// Later holds the versions after Record, up to the one that Certificate or Path is about. Their hash links prove an
+	// old Record.
 	Later []*record.Record
-	// Rescue takes the place of Certificate and Path, in a change to the roster that is one. Only Verifier.Follow accepts it.
+	// Rescue is set, instead of Certificate and Path, if the record is a roster that a rescue has made. Only
+	// Verifier.Follow accepts it.
 	Rescue *Rescue
 }
 

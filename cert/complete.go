@@ -7,8 +7,9 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// A value that was decoded has all its parts, and its records are as they were signed. One that a program has built or
-// edited may not, and the checks in this file turn that into an error where it would have been a panic or a false pass.
+// A value that was decoded has all its parts, and its records are as they were signed. A value that a program has built
+// or edited may not. The checks in this file return an error for such a value, which would otherwise cause a panic or
+// pass falsely.
 
 var errIncomplete = fmt.Errorf("%w: a part of it is missing", ErrInvalid)
 

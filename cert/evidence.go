@@ -13,7 +13,8 @@ import (
 // every life.
 type Evidence struct {
 	A, B Signed
-	// Entries is set if the entries clash. Otherwise the headers do, and A and B hold nothing else.
+	// Entries is set if the evidence is two entries that contradict each other. Otherwise it is two such headers, and A
+	// and B hold nothing else.
 	Entries bool
 }
 
@@ -49,7 +50,7 @@ func (e *Evidence) String() string {
 	return fmt.Sprintf("operator %d signed two batches numbered %d", e.Seat(), e.A.Header.Number)
 }
 
-// ErrEvidenceRetired means that all is in order with some evidence, but that retired keys could have made or provoked it. It
+// ErrEvidenceRetired means that some evidence verifies, but that retired keys could have made or provoked it. It
 // matches ErrRetired.
 var ErrEvidenceRetired = fmt.Errorf("%w", ErrRetired)
 

@@ -68,7 +68,8 @@ func (f *File) UnmarshalText(text []byte) error {
 			return err
 		}
 	}
-	// Package pem passes over damaged blocks and stray text in silence, and a person might take those for verified.
+	// The file must hold nothing but what was decoded. Package pem silently skips damaged blocks and stray text, and a
+	// person might think that those had been verified too.
 	again, _ := read.MarshalText() // what was decoded is complete
 	if !bytes.Equal(bytes.TrimSpace(again), text) {
 		return fmt.Errorf("%w: the file is damaged, or holds something besides certificates and evidence", record.ErrMalformed)

@@ -7,15 +7,15 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// The checks in this file do not take a quorum's word. They fail only if more operators have lied than the registry
-// tolerates, and they cost little to a reader who holds the records anyway.
+// The checks in this file do not rely on a quorum's signatures. They can fail only if more operators have lied than the
+// registry tolerates, but they cost little to a reader who holds the records anyway.
 
 // ErrRivals means that two different records, or two different checkpoints, are both certified for one slot. It comes
 // with ErrInvalid.
 var ErrRivals = errors.New("rival certificates")
 
 // History checks the versions of one name, from version 1 up: each must follow the one before, and bear its owner's
-// signature. That the last is certified is for the caller to know.
+// signature. The caller must check separately that the last is certified.
 func (v *Verifier) History(records []*record.Record) error {
 	if err := intact(records...); err != nil {
 		return err

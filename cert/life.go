@@ -1,7 +1,8 @@
 package cert
 
-// A Life is a stretch of one epoch in which a seat's operator remembers all that it has said. Each rejoin begins the next. The
-// numbers of the seat's batches and reports hold the life above their 36th bit, so they never repeat.
+// A Life is a stretch of one epoch during which a seat's operator remembers all that it has signed. Each rejoin begins
+// the next life. The numbers of the seat's batches and reports have the life above their 36th bit, so a new life never
+// reuses a number.
 type Life uint32
 
 // LastLife keeps those numbers below 2⁵². A seat that has reached it can rejoin only after a change of roster.

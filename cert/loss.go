@@ -11,7 +11,8 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// MaxLosses bounds a list of losses. An entry has a bit for each, by which its signer can leave that one out.
+// MaxLosses bounds the claims in a list of losses. An entry for the list has one bit for each claim, with which its
+// signer can leave that claim out.
 const MaxLosses = 32
 
 // Losses is a list of claims that have lost in one block of the log, each with the newest record of its name.
@@ -30,7 +31,8 @@ func NewLosses(envelopes []record.Digest, newest []Leaf) Losses {
 	return Losses{merkle.New(leaves)}
 }
 
-// Entry vouches for the list, but for the claims that have their bits in leftOut. A block's lists count from 0.
+// Entry returns the entry that vouches for the list, except for the claims whose bits are set in leftOut. A block's
+// lists are numbered from 0.
 func (l Losses) Entry(height, list uint64, leftOut uint32) Entry {
 	return lossesEntry(height, list, leftOut, lossesDigest(len(l.tree[0]), l.tree.Root()))
 }
@@ -85,8 +87,9 @@ func (l *Loss) Code(c *codec.Codec) {
 	})
 }
 
-// Loss checks that a quorum had endorsed no later version than newest, when each had seen the envelope of this
-// identity. The caller must have sealed that envelope itself, and have verified the record's certificate.
+// Loss checks that a quorum of operators had each seen the envelope with this identity, and had at that time endorsed
+// no later version than newest. The caller must have sealed that envelope itself, and have verified the record's
+// certificate.
 func (v *Verifier) Loss(l *Loss, envelope record.Digest, newest *record.Record) error {
 	if err := l.complete(); err != nil {
 		return err

@@ -7,9 +7,9 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// A Lot decides among the claims for one name that are opened together. It is a hash of their envelopes' keys, so nobody can know it until
-// all of them have their places. Its 36 bits are enough to make a guess useless, and few enough to fit into the round of an entry. So each
-// winner's certificate states it.
+// A Lot is the random number that decides among the claims for one name that are opened together. It is a hash of their
+// envelopes' keys, so nobody can know it until all of them have their places in the log. Its 36 bits are enough to make
+// a guess useless, and few enough to fit into an entry's Round, so each winner's certificate states it.
 type Lot uint64
 
 const (

@@ -9,8 +9,8 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// A Quorum shows that 9 operators said the same entry in one epoch. If that endorses a record or a checkpoint, the quorum is
-// its certificate.
+// A Quorum shows that a quorum of operators (9 of 13) signed the same entry in one epoch. If the entry endorses a
+// record or a checkpoint, the Quorum is its certificate.
 type Quorum struct {
 	Entry
 	Place   *Place   // of the record in the list, if the kind is KindWinners

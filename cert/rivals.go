@@ -8,12 +8,14 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// Whoever has a quorum of an old roster's keys can make a branch that leaves the true chain of rosters there. Which branch a
-// Verifier is shown first is up to the attacker, so that must not decide what it believes. "Retired keys" in docs/protocol.md has
-// the rule, and journal/impossible.md the proof that no rule does better.
+// Whoever has a quorum of an old roster's keys can forge a branch of the chain of rosters that starts at that roster.
+// The attacker can choose which branch a Verifier is shown first, so the order must not decide what the Verifier
+// believes. "Retired keys" in docs/protocol.md has the rule, and journal/impossible.md the proof that no rule does
+// better.
 
 var (
-	// ErrRivalRoster means that a change is not the one already known for its version, and gives no reason to doubt that one.
+	// ErrRivalRoster means that a change of roster differs from the one already known for its version, and gives no
+	// reason to doubt the known one.
 	ErrRivalRoster = fmt.Errorf("%w: a roster is not the one already known", ErrInvalid)
 	// ErrForked means that a quorum of offline keys has signed two chains of rosters. Nothing in them shows which is true.
 	ErrForked = fmt.Errorf("%w: the registry's offline keys have signed two chains of rosters, so retired ones have leaked; "+
@@ -47,7 +49,8 @@ func NewReader(genesis *roster.Genesis, handed ...*Certified) (*Verifier, error)
 // Handed returns the version of the newest roster that is taken on trust.
 func (v *Verifier) Handed() uint64 { return v.handed }
 
-// Forked returns ErrForked if the Verifier has stopped at a fork, the fault of a genesis file whose changes do not verify, and otherwise nil.
+// Forked returns ErrForked if the Verifier has stopped at a fork. If the genesis file's own changes of roster do not
+// verify, it returns that error. Otherwise it returns nil.
 func (v *Verifier) Forked() error {
 	if v.disputed.Load() != nil {
 		return ErrForked

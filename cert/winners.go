@@ -39,7 +39,7 @@ func winnerLeaf(slot record.Slot, digest record.Digest) record.Digest {
 	return sha256.Sum256(append(binary.AppendUvarint(b, slot.Version), digest[:]...))
 }
 
-// winnersDigest covers the count as well as the root, so that a place has only one encoding.
+// winnersDigest hashes the count of winners as well as the root, so that a Place has only one valid encoding.
 func winnersDigest(count int, root record.Digest) record.Digest {
 	var buf [64]byte
 	return sha256.Sum256(append(binary.AppendUvarint(append(buf[:0], "ark/winners\x00"...), uint64(count)), root[:]...))

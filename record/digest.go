@@ -32,8 +32,8 @@ func unhex(dst, text []byte) error {
 	return err
 }
 
-// Tagged starts a message that will be signed. The purpose and the registry's id keep a signature from meaning anything
-// else, anywhere else.
+// Tagged starts a message that will be signed. The purpose and the registry's id keep the signature from being valid
+// for another purpose, or in another registry.
 func Tagged(purpose string, registry Digest, room int) []byte {
 	buf := make([]byte, 0, len(purpose)+1+len(registry)+room)
 	return append(append(append(buf, purpose...), 0), registry[:]...)

@@ -13,8 +13,8 @@ import (
 // ErrBadKey is wrapped by the error for a public key that is mistyped, or that nobody could sign with.
 var ErrBadKey = errors.New("bad public key")
 
-// People copy keys by hand, and a name that is given to a mistyped key is lost for ever. So they are shown a key as
-// keyPrefix and then, in base 32, its 32 bytes and a checksum. Another algorithm would have another prefix.
+// People copy keys by hand, and a name that is given to a mistyped key is lost for ever. So a key is shown as keyPrefix
+// and then, in base 32, its 32 bytes and a checksum. Another algorithm would have another prefix.
 const (
 	keyPrefix    = "ark1"
 	checksumSize = 8

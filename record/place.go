@@ -2,10 +2,11 @@ package record
 
 import "github.com/ark-registry/ark/internal/codec"
 
-// To read a name before claiming it would tell a server what is wanted. So the signatures of a claim in format 2 leave
-// out its place in the name's history, and the operators fill that in. Such a claim could be played again after every
-// release, so it states a checkpoint, and follows only a release from before that. The operators date each release.
-// This file has the parts of a record that they fill in. See journal/claims-without-a-link.md.
+// Reading a name before claiming it would tell a server which name is wanted. So a claim in format 2 is signed without
+// its place in the name's history, and the operators fill that in. Such a claim could be replayed after every release.
+// To prevent that, it states a checkpoint, and may follow only a release from before that checkpoint. The operators
+// date each release for this purpose. This file has the parts of a record that they fill in. See
+// journal/claims-without-a-link.md.
 
 // isMovable reports whether t is a claim whose signatures leave out its Version, Prev and Freed.
 func (t *Content) isMovable() bool {

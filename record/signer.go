@@ -37,7 +37,8 @@ type externalSigner struct {
 
 func (s externalSigner) Public() PublicKey { return s.public }
 
-// SignMessage checks what it is given, so that a faulty device is found out here and not blamed on the operators.
+// SignMessage verifies the signature that the external key returns, so that a faulty device is found out here and not
+// blamed on the operators.
 func (s externalSigner) SignMessage(message []byte) (Signature, error) {
 	signature, err := s.key.Sign(rand.Reader, message, crypto.Hash(0))
 	if err == nil && (len(signature) != len(Signature{}) || !s.public.Verify(message, (*Signature)(signature))) {

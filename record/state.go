@@ -2,13 +2,13 @@ package record
 
 import "slices"
 
-// This file says what a name's newest record means. Code that decides whether a name is free, whether a change is needed or who may
-// make it asks here, so that a new field of a record has to be taught to one place.
+// This file says what a name's newest record means. All code that decides whether a name is free, whether a change is
+// needed or who may make it calls these functions, so a new field of a record needs handling in only one place.
 
 // Held reports whether r gives its name an owner. A nil record stands for a name that has never been claimed.
 func (r *Record) Held() bool { return r != nil && !r.Owner.IsNobody() }
 
-// Free reports whether anyone may claim the version after r, which is so if r is nil or a release.
+// Free reports whether anyone may claim the version after r. That is so if r is nil or a release.
 func (r *Record) Free() bool { return !r.Held() }
 
 // Released reports whether r, which may be nil, gives its name up.
@@ -34,7 +34,7 @@ func (t *Content) Signer(prev *Record) Owner {
 	return prev.Owner
 }
 
-// CanSign reports whether keys include enough of the owner's to sign for it. No keys can sign for nobody.
+// CanSign reports whether keys include enough of the owner's keys to sign for it. It is false if the owner is nobody.
 func (o Owner) CanSign(keys []PublicKey) bool {
 	held := 0
 	for _, key := range o.Keys {

@@ -20,8 +20,9 @@ var ErrReplayed = fmt.Errorf("%w: the claim is older than that release", ErrWron
 // The zero Tenure is nobody's.
 type Tenure [16]byte
 
-// Format1Tenure is shared by all the claims of format 1, whose later versions had no field to say which claim they came from.
-// It is safe to rely on once operators take no claim of a released name in that format: see roster.Rules.TakesClaim.
+// Format1Tenure is shared by all the claims of format 1, whose later versions had no field to say which claim they came
+// from. It is safe to rely on only once operators refuse claims of released names in that format: see
+// roster.Rules.TakesClaim.
 func Format1Tenure() Tenure { return Tenure([]byte("\x01ark/format-one\x01")) }
 
 // HeldUnder returns the tenure under which r holds its name, or zero if r is nil or a release.

@@ -21,7 +21,7 @@ func intact(r, prev *Record) error {
 	return prev.Intact()
 }
 
-// signer checks all but the signatures themselves, and returns the owner that they must be from.
+// signer checks everything about r except the signatures themselves, and returns the owner that must have made them.
 func (r *Record) signer(prev *Record) (Owner, error) {
 	if err := intact(r, prev); err != nil {
 		return Owner{}, err

@@ -6,9 +6,11 @@ import (
 )
 
 const (
-	// DefaultDailyMB lets nine seats carry 2,000 writes a second for ever. The executor counts by it, so only a new revision may change it.
+	// DefaultDailyMB lets nine seats carry 2,000 writes a second without end. The executor's results depend on it, so
+	// only a new revision of the rules may change it.
 	DefaultDailyMB = 6400
-	// LeastDailyMB guards against a slip. A lane that is overdrawn carries nothing, not even the change of roster that would mend that.
+	// LeastDailyMB guards against a typing error in the roster. An overdrawn lane carries nothing, not even the change
+	// of roster that would correct the error.
 	LeastDailyMB = 1000
 
 	// dailyTag is that of the extension which holds Rules.DailyMB. It is odd, since no reader needs the rule.

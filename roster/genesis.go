@@ -122,7 +122,8 @@ func parseGenesis(text []byte) (*Genesis, error) {
 	if g.ID() != file.ID {
 		return nil, errors.New("it does not match its id; it has been edited")
 	}
-	// Parsers differ on members that are unknown, missing, null or in another case, so the file may hold none of those.
+	// The file must hold exactly the members that this program would write. JSON parsers differ on members that are
+	// unknown, missing, null or in another case, so two programs could read such a file differently.
 	again, _ := g.MarshalJSON() // what was read from JSON can be written as JSON
 	if !bytes.Equal(canonical(text), canonical(again)) {
 		return nil, errors.New("a member is unknown, missing or null, or a hexadecimal digit is in upper case")

@@ -56,8 +56,8 @@ type Roster struct {
 	// Extensions hold Rules.DailyMB. A change of roster keeps any other that it finds.
 	Extensions record.Extensions
 	Record     *record.Record
-	// Terms is the digest of the record's content and the number of its signatures. So it is the same whichever offline keys have
-	// signed, and a rescue's, which has none, is never an ordinary change's.
+	// Terms is the digest of the record's content and the number of its signatures. So it is the same whichever offline
+	// keys have signed. A rescue's record has no signatures, so its Terms never equal an ordinary change's.
 	Terms record.Digest
 }
 

@@ -11,13 +11,13 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// Nine parties can all overlook a typing error, and the next change can only be certified by a registry that still works. So a new
-// roster is refused if it alone shows that it could stop the registry. Readers do not make these checks, and only what a change
-// alters is judged, so that whatever has once been certified stays valid.
+// Nine parties can all overlook a typing error, and a correction can be certified only by a registry that still works.
+// So a new roster is refused if its contents show that it could stop the registry. Readers do not make these checks,
+// and only the fields that a change alters are judged, so that a roster which has been certified stays valid.
 
 const (
-	// mostBytes is most of a gigabit link, and a seat sends its lane to every peer. Queues are sized by the rate, so a higher one
-	// would only let a liar fill the operators' memory.
+	// mostBytes is the highest rate of a lane. It is most of a gigabit link, and a seat sends its lane to every peer.
+	// Queues are sized by the rate, so a higher one would only let a liar fill the operators' memory.
 	mostBytes = 100_000_000
 	// mostRejoinCheckpoints is about ten minutes, which is far longer than any rejoin takes.
 	mostRejoinCheckpoints = 600
@@ -75,7 +75,8 @@ func (r *Roster) checkSeatsAfter(before *Roster) error {
 }
 
 func (o Operator) checkAfter(before Operator) error {
-	// Five offline keys for which nobody can sign would end all changes and rescues.
+	// New keys must be ones that somebody can sign with. Five unusable offline keys would end all changes of roster and
+	// all rescues.
 	for _, keys := range [][2]record.PublicKey{{before.Key, o.Key}, {before.OfflineKey, o.OfflineKey}} {
 		if err := keys[1].Check(); err != nil && keys[0] != keys[1] {
 			return err

@@ -7,8 +7,9 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// The basis of an envelope lets anybody open it, whatever form of it they hold. That of a sound one is the shares of the first f+1
-// seats. That of a misdealt one is f+1 shares which do not fit, each with its seat and its path.
+// The basis of an envelope is the data with which anybody can open it, whatever form of the envelope they hold. For a
+// sound envelope it is the shares of the first f+1 seats. For a misdealt one it is f+1 shares that do not fit together,
+// each with its seat and its path.
 
 // A provenShare is one that an envelope is known to commit to.
 type provenShare struct {

@@ -145,7 +145,8 @@ const (
 	wrapPurpose     = "ark/envelope-wrap\x00"
 )
 
-// committed is what a commitment is the hash of. The point is included so that one guess at a share cannot be tried on everybody's envelopes.
+// committed is the bytes of which a commitment is the hash. They include the claimant's point, so that one guess at a
+// share cannot be tried against everybody's envelopes.
 type committed [len(commitPurpose) + x25519.Size + 1 + ShareSize]byte
 
 func (m *committed) set(e Envelope, seat int, share *Share) {
@@ -154,7 +155,8 @@ func (m *committed) set(e Envelope, seat int, share *Share) {
 	*(*x25519.Key)(m[len(commitPurpose):]), m[seatAt], *(*Share)(m[seatAt+1:]) = *e.point(), byte(seat), *share
 }
 
-// wrap hides a share from all who lack the secret that the claimant shares with a seat. It is its own inverse.
+// wrap encrypts a share with the secret that the claimant has in common with a seat. Applying it again decrypts the
+// share.
 func wrap(share *Share, secret *x25519.Key, id *record.Digest, seat int) (wrapped Share) {
 	pad := hash(wrapPurpose, secret[:], id[:], []byte{byte(seat)})
 	subtle.XORBytes(wrapped[:], share[:], pad[:ShareSize])

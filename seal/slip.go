@@ -9,9 +9,10 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// Two thirds of a small claim's envelope are commitments and wrapped shares, of which an operator needs only its own. So a seat sends each
-// peer a slip: the envelope with the root of a tree over the commitments, that peer's wrapped share, and the path of its commitment.
-// What an operator passes on to a third is bare: it has the root alone. An envelope's first byte says which form it has.
+// Two thirds of a small claim's envelope are commitments and wrapped shares, of which an operator needs only its own.
+// So a seat sends each peer a slip: the envelope with the root of a tree over the commitments, that peer's wrapped
+// share, and the path of its commitment. When an operator passes an envelope on to a third operator, it sends the bare
+// form, which has the root alone. An envelope's first byte says which form it has.
 const (
 	// flat is the form of protocol 3, which stored bundles may still hold. Its wrapping depends on the commitments themselves, so it cannot be cut.
 	flat = iota

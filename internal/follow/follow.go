@@ -110,8 +110,8 @@ func (f Follower) Listen(c transport.Conn, heard func()) {
 	}
 }
 
-// AskGenesisMirrors visits the mirrors that the genesis file lists. Once every operator has moved, theirs may be the
-// only known addresses that still answer. tcp may be nil.
+// AskGenesisMirrors asks the mirrors that the genesis file lists for changes of roster. Once every operator has moved,
+// those mirrors may be the only known addresses that still answer. tcp may be nil.
 func (f Follower) AskGenesisMirrors(ctx context.Context, tcp transport.DialFunc) {
 	ctx, cancel := context.WithTimeout(ctx, transport.HandshakeTimeout+visitTimeout)
 	defer cancel()

@@ -42,8 +42,8 @@ const (
 	guest                     // it is in the lobby, only to be told when to return
 )
 
-// Read pauses while the source has sent more than its budget allows. It counts the bytes as they come from the socket, so
-// padding of any kind costs its sender what a request does.
+// Read pauses while the source has sent more than its budget allows. It counts the bytes as they come from the socket,
+// so padding of any kind is charged just as a request is.
 func (c *Conn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
 	c.giveWay(n)

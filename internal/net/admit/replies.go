@@ -34,7 +34,8 @@ func (c *Conn) Write(p []byte) (written int, _ error) {
 	return written, nil
 }
 
-// awaitReplyTurn waits until so many bytes are paid for. A source's turn ends before they are written, since the socket may block.
+// awaitReplyTurn waits until the budget for replies covers the given bytes. A source's turn ends before they are
+// written, since a socket that blocked would hold up the other sources.
 func (c *Conn) awaitReplyTurn(bytes int) error {
 	select {
 	case c.from.replyTurn <- struct{}{}:

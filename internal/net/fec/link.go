@@ -157,7 +157,7 @@ type incoming struct {
 	memo lazyMemo
 }
 
-// Recv returns Padding, which its caller ignores, for a piece or a spare that yields no message.
+// Recv returns Padding for a piece or a spare that does not complete a new message. Its caller ignores Padding.
 func (c *incoming) Recv() (wire.Message, error) {
 	m, err := c.Conn.Recv()
 	switch sent := m.(type) {

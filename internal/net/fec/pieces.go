@@ -17,7 +17,8 @@ const packetBytes = 1380
 
 func divideUp(a, b int) int { return (a + b - 1) / b }
 
-// partsFor returns into how many parts to cut so many bytes. More parts make the XOR smaller, but each should nearly fill its last packet.
+// partsFor returns how many parts to cut size bytes into. More parts make the extra XOR piece smaller, but each part
+// should nearly fill its last packet.
 func partsFor(size, most int) int {
 	packets := max(divideUp(size, packetBytes), 1)
 	return divideUp(packets, divideUp(packets, min(most, wire.MaxParts)))

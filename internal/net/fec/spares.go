@@ -16,8 +16,8 @@ const (
 	// mostWaiting is how many spares may wait for a bundle or a share to travel with. While no claims flow there is
 	// none, and the oldest spares are dropped.
 	mostWaiting = 8
-	// spareRate bounds the bytes of spares that go to one peer in a second. A leader needs about 500,000 when all lanes are busy.
-	// Liars can make blocks three times as large, and must not have all of that sent twice.
+	// spareRate bounds the bytes of spares that go to one peer in a second. A leader needs about 500,000 when all lanes
+	// are busy. Liars can make blocks three times as large, and the limit keeps all of that from being sent twice.
 	spareRate, spareBurst = 600_000, 60_000
 	// bundleGap is a little more than the time between a busy seat's bundles.
 	bundleGap = 24 * time.Millisecond

@@ -12,7 +12,8 @@ import (
 type Pool struct {
 	limit int64
 	held  atomic.Int64
-	// reserved is the room in messages half received. Unlike held, it counts a closed connection until its reader has noticed.
+	// reserved is the memory set aside for messages that are half received. Unlike held, it goes on counting a closed
+	// connection until its reader has noticed.
 	reserved atomic.Int64
 
 	mu    sync.Mutex

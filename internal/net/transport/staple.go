@@ -8,8 +8,9 @@ import (
 	"github.com/ark-registry/ark/internal/codec"
 )
 
-// A new client needs a recent checkpoint before it can seal a claim, and any message would come a round trip after the handshake. So the
-// server staples one to its certificate, in the field that TLS has for an OCSP response. That travels in the server's first flight.
+// A new client needs a recent checkpoint before it can seal a claim, and asking for one would take a round trip after
+// the handshake. So the server staples a checkpoint to its certificate, in the field that TLS has for an OCSP response.
+// That field travels in the server's first flight.
 
 // wantsCheckpoint is the ALPN name by which a client asks for a stapled checkpoint. The server never chooses it as the
 // protocol. Readers and peers leave it out, since the checkpoint takes two more packets.

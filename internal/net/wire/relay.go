@@ -9,7 +9,8 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// Full is all that a server says on a connection that it has no place for. It has acted on nothing that was sent.
+// Full is the only message that a server sends on a connection that it has no room for. The server has acted on nothing
+// that the client sent.
 type Full struct{ RetryMS int }
 
 func (m *Full) Code(c *codec.Codec) { codec.Uint(c, &m.RetryMS, 60_000) }

@@ -50,7 +50,8 @@ func (m *Submit) Code(c *codec.Codec) {
 // Watch asks for an Outcome for each slot, as soon as it is decided. It lapses after some seconds.
 type Watch struct {
 	Slots []record.Slot
-	// Hedge means that another operator was asked first. This one is to reply with a Decided, which is a sixtieth of an Outcome.
+	// Hedge means that another operator was asked first. This one is to reply only with a Decided, which is a sixtieth
+	// of an Outcome's size.
 	Hedge bool
 }
 
