@@ -22,8 +22,8 @@ var weakenings = map[string]weakening{
 	"count": {"winners.go", `"ark/winners\x00"...), uint64(count))`, `"ark/winners\x00"...), 0)`, []string{countForgery}},
 }
 
-// -weakened is how the test speaks to a build of itself that lacks a rule. It is off because the ordinary build lacks
-// none, so never give it by hand.
+// -weakened is how the test speaks to a build of itself that lacks a rule. It is off by default because the ordinary
+// build lacks none, so never give it by hand.
 var weakened = flag.String("weakened", "", "the rule that this build lacks; TestForgeriesPassWithoutTheirRule sets this for itself")
 
 // TestForgeriesPassWithoutTheirRule shows that the forgeries among the vectors are real ones. It builds the package again

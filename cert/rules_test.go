@@ -17,8 +17,8 @@ import (
 // trusted are the packages that a verifier is made of.
 var trusted = []string{".", "../record", "../roster", "../internal/merkle", "../internal/codec"}
 
-// -mutants is how the test speaks to a build of itself whose rules can be taken out (journal/vectors.md). It is off
-// because the ordinary build is not such a one, so never give it by hand.
+// -mutants is how the test speaks to a build of itself whose rules can be taken out (journal/vectors.md). It is off by
+// default because the ordinary build is not such a one, so never give it by hand.
 var mutantsPath = flag.String("mutants", "", "a list of mutants; TestVectorsCatchTheLossOfAnyRule sets this for itself")
 
 // TestVectorsCatchTheLossOfAnyRule takes each rule out of the verifier in turn, and wants some vector to notice. It runs

@@ -17,8 +17,8 @@ import (
 
 const vectorsPath = "../docs/vectors.json"
 
-// -update makes the vectors anew. It is off because the test would then agree with any change of format. Give it after
-// one that is meant, or after adding a vector (journal/vectors.md).
+// -update makes the vectors anew. It is off by default because the test would then agree with any change of format.
+// Give it after one that is meant, or after adding a vector (journal/vectors.md).
 var update = flag.Bool("update", false, "rewrite "+vectorsPath)
 
 // The last section of docs/protocol.md describes this file.

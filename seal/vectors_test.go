@@ -25,7 +25,8 @@ import (
 
 const vectorsPath = "../docs/seal-vectors.json"
 
-// -update makes the vectors anew. It is off because the test would then agree with any change of format. Give it after one that is meant.
+// -update makes the vectors anew. It is off by default because the test would then agree with any change of format.
+// Give it after one that is meant.
 var update = flag.Bool("update", false, "rewrite "+vectorsPath)
 
 // The end of "Sealing" in docs/protocol.md describes these.

@@ -19,8 +19,9 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// With -older, TestUpgrade runs the older releases themselves, and upgrades their directories where they are. It is off because those programs
-// must be built first. Give it after a change of format, or of package custody. journal/upgrades.md has such runs, and how the archives are made.
+// With -older, TestUpgrade runs the older releases themselves, and upgrades their directories where they are. It is off
+// by default because those programs must be built first. Give it after a change of format, or of package custody.
+// journal/upgrades.md has such runs, and how the archives are made.
 var (
 	olderSources = flag.String("older", "", "a `directory` that has each older release's source tree, as RELEASE, after make")
 	olderSignal  = flag.String("older-signal", "", "the `signal` that stops those programs (default KILL)")

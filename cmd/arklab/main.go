@@ -107,11 +107,11 @@ func (f *workloadFlags) read(args []string) (w *workload.Workload, err error) {
 
 func clusterFlags(cmd *cobra.Command, cfg *cluster.Config) {
 	flags := cmd.Flags()
-	// --wan, --network packets, --loss and --link each make the network more like a real one, and so gain truth and not speed. Give the
-	// first three for any time that is to be quoted: on the first core the worst p99 of claims was 627 ms with --wan alone, 3,850 ms over
-	// packets, and 6,914 ms with 0.1% loss, in one run each (journal/packets.md). Give --link for an attack that fills links
-	// (journal/bugs/siege.md). They are off because --wan needs a file, and the others need root, and a core for each 100,000 packets a
-	// second.
+	// --wan, --network packets, --loss and --link each make the network more like a real one, and so gain truth and not
+	// speed. Give the first three for any time that is to be quoted: on the first core the worst p99 of claims was 627
+	// ms with --wan alone, 3,850 ms over packets, and 6,914 ms with 0.1% loss, in one run each (journal/packets.md).
+	// Give --link for an attack that fills links (journal/bugs/siege.md). They are off by default because --wan needs a
+	// file, and the others need root, and a core for each 100,000 packets a second.
 	flags.StringVar(&cfg.WANPath, "wan", "", "delay every link by the round trips in `FILE`")
 	flags.Var(networkFlag{&cfg.Packets}, "network", "loopback, or packets to carry every link through the kernel's TCP in 1,500-byte packets (needs root)")
 	flags.Float64Var(&cfg.Loss, "loss", 0, "with --network packets, lose this `PERCENT` of the packets between cities")
@@ -137,8 +137,9 @@ func clusterFlags(cmd *cobra.Command, cfg *cluster.Config) {
 	// because thirteen operators would need over a hundred cores. Give it for the workloads of four seats, as
 	// journal/votes-under-load.md does.
 	flags.IntVar(&cfg.Pin, "pin", 0, "give each honest operator so many `CORES` to itself, and all else the rest")
-	// --porters gives each honest operator the second process that it has in production. It is off because that has a low priority, and
-	// would starve among the other operators and the load. Give it with --pin. journal/the-porter.md has its gain.
+	// --porters gives each honest operator the second process that it has in production. It is off by default because
+	// that has a low priority, and would starve among the other operators and the load. Give it with --pin.
+	// journal/the-porter.md has its gain.
 	flags.BoolVar(&cfg.Porters, "porters", false, "have each honest operator hand its clients to a second process, as in production")
 }
 

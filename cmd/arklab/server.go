@@ -152,8 +152,9 @@ func mirrorCommand() *cobra.Command {
 	// --upstream overrides the mirrors' own choice, which journal/one-feed-for-a-city.md measures. It is off so that runs are alike; give it
 	// to try another arrangement.
 	cmd.Flags().StringSliceVar(&f.Upstreams, "upstream", nil, "fetch the ledger from the mirrors at `ADDRS` (default: one that it finds)")
-	// --shard lets a small machine serve a part of a registry of many shards. It is off because clients must then find out by trial which
-	// mirror has which shard. A relay is listed for all shards, so give it only to other mirrors.
+	// --shard lets a small machine serve a part of a registry of many shards. It is off by default because clients must
+	// then find out by trial which mirror has which shard. A relay is listed for all shards, so give it only to other
+	// mirrors.
 	cmd.Flags().IntSliceVar(&f.Shards, "shard", nil, "follow and serve only these `SHARDS` (default: all)")
 	return cmd
 }

@@ -110,8 +110,8 @@ func (e *StaleError) Error() string {
 	return fmt.Sprintf("the change was made from another record (version %d) than version %d of %s", e.From, e.Current.Version, e.Current.Name)
 }
 
-// A RepeatError means that a change without From was not made, because an earlier request may have made it already. A caller that
-// means to make it once more sets From to Current.
+// A RepeatError means that a change without From was not made, because an earlier request may have made it already. A
+// caller that does want the change made again sets From to Current.
 type RepeatError struct {
 	Name    string
 	Made    uint64 // that request's version, or 0 if the history is too long to search for Change.Request

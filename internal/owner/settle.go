@@ -12,8 +12,8 @@ import (
 
 // This file moves entries from state to state.
 
-// Reported says that the caller has stored or passed on the last Result. Until then a crash leaves its entry as it is,
-// and the next writer finds the outcome out again.
+// Reported tells the Turn that the caller has stored or passed on the last Result. If the process crashes before then,
+// the request's entry stays, and the next writer finds out the outcome again.
 func (t *Turn) Reported() (err error) {
 	switch last := t.unreported; {
 	case last == nil:

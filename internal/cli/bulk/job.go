@@ -31,8 +31,9 @@ import (
 const jobFormat = "ark/job/2"
 
 func (a *App) registerJob(cmd *cobra.Command) {
-	// --resume and --job make a run part of an earlier request. They are off because each run is otherwise a new one, which does what
-	// the file says to the names as they are. Give --resume after a kill, and --job in a script that retries. See journal/bulk.md.
+	// --resume and --job make a run part of an earlier request. They are off by default because each run is otherwise a
+	// new one, which does what the file says to the names as they are. Give --resume after a kill, and --job in a
+	// script that retries. See journal/bulk.md.
 	cmd.Flags().StringVar(&a.job, "resume", "", "finish the `job` that an earlier run has named, and repeat none of its writes")
 	cmd.Flags().StringVar(&a.job, "job", "", "name the job with a `word` of your own, so that the same command resumes it")
 	cmd.MarkFlagsMutuallyExclusive("resume", "job")

@@ -171,8 +171,8 @@ func isComment(cell string) bool {
 	return cell == "#" || strings.HasPrefix(cell, "# ") || strings.HasPrefix(cell, "sep=")
 }
 
-// splitRows returns at most so many rows. It numbers them as a spreadsheet does, to which a cell with line breaks is in one row.
-// It sets apart the comments that have several cells.
+// splitRows returns at most limit rows. It numbers them as a spreadsheet does, so a cell with line breaks is in one
+// row. Comments that have several cells are returned separately.
 func splitRows(text string, separator rune, limit int) (rows, comments []*row) {
 	reader := csv.NewReader(strings.NewReader(text))
 	reader.Comma, reader.FieldsPerRecord, reader.TrimLeadingSpace = separator, -1, separator != '\t'
@@ -223,7 +223,8 @@ func isHeader(r *row) bool {
 	return slices.ContainsFunc(r.cells, func(cell string) bool { return columnOf(cell) == nameColumn })
 }
 
-// headerIn returns the index of the header, or -1. Titles may come before it, but no row that begins with a name, which would be lost.
+// headerIn returns the index of the header row, or -1. Title rows may come before it. A row that begins with a name may
+// not, since that name would be skipped.
 func headerIn(rows []*row) int {
 	for i, r := range rows[:min(len(rows), maxTitles+1)] {
 		if r.err != nil {

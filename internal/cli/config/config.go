@@ -33,13 +33,15 @@ type Operator struct {
 	// Admin is the address at which a monitor can read the metrics and probes. It is off by default because that port
 	// asks for no credentials. Give every operator in production a private address for it.
 	Admin string `toml:"admin"`
-	// ReserveMiB touches memory at the start, so that a rush does not wait for a virtual machine's host to back it. On the first core it
-	// took the p99 from 2,851 to 582 ms and the refused claims from 45,421 to none, in one run each (journal/bottlenecks.md). It is off
-	// because it holds that memory for good, and a gigabyte added 2.5 s to each start. Set it before a landrush.
+	// ReserveMiB touches memory at the start, so that a rush does not wait for a virtual machine's host to back it. On
+	// the first core it took the p99 from 2,851 to 582 ms and the refused claims from 45,421 to none, in one run each
+	// (journal/bottlenecks.md). It is off by default because it holds that memory for good, and a gigabyte added 2.5 s
+	// to each start. Set it before a landrush.
 	ReserveMiB int `toml:"reserve_mib"`
-	// VectorCurves checks owners' signatures and makes key exchanges with AVX-512 IFMA, which takes a hostile claim from 102 to 45 µs of a
-	// core (journal/headroom.md). It is off because that code is this project's own, and no outsider has reviewed it. A wrong verdict would
-	// make this operator one of the four faulty ones. Turn it on if the processor would otherwise be too small for the roster's rates.
+	// VectorCurves checks owners' signatures and makes key exchanges with AVX-512 IFMA, which takes a hostile claim
+	// from 102 to 45 µs of a core (journal/headroom.md). It is off by default because that code is this project's own,
+	// and no outsider has reviewed it. A wrong verdict would make this operator one of the four faulty ones. Turn it on
+	// if the processor would otherwise be too small for the roster's rates.
 	VectorCurves bool         `toml:"vector_curves,omitempty"`
 	Log          Log          `toml:"log"`
 	Limits       admit.Limits `toml:"limits"`

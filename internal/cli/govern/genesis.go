@@ -136,8 +136,8 @@ func (a *App) genesisShowCommand() *cobra.Command {
 			return nil
 		},
 	}
-	// --seat catches a genesis file in which one's own seat was left out or altered. It is off because only an operator has a seat's file.
-	// Each should give it before agreeing to a genesis.
+	// --seat catches a genesis file in which one's own seat was left out or altered. It is off by default because only
+	// an operator has a seat's file. Each should give it before agreeing to a genesis.
 	cmd.Flags().StringVar(&seatFile, "seat", "", "check that the seat in this `file` is listed, unaltered")
 	return cmd
 }

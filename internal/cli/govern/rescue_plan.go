@@ -59,8 +59,9 @@ A plan says who owns every name, and only making it shows that it is true.`,
 	// is off by default because one that still runs could help the old roster to save writes, which would be lost. Give
 	// it once that server is known to have stopped. See journal/bugs/outgoing-not-halted.md.
 	cmd.Flags().BoolVar(&flags.outgoing, "despite-outgoing-operator", false, "go on although an operator that has just been replaced may still be running")
-	// --despite-rivals allows a rescue when two sources name different winners, and nothing tells which is true. It is off because one
-	// of the two may have been saved. Give it once the owners have been asked for their certificates: see journal/rescue.md.
+	// --despite-rivals allows a rescue when two sources name different winners, and nothing tells which is true. It is
+	// off by default because one of the two may have been saved. Give it once the owners have been asked for their
+	// certificates: see journal/rescue.md.
 	cmd.Flags().BoolVar(&flags.rivals, "despite-rivals", false, "go on although two sources contradict each other, and give up what they disagree on")
 	cmd.Flags().StringVarP(&out, "out", "o", "", "the `file` to write the plan to")
 	return shell.Required(cmd, "ledger", "out")

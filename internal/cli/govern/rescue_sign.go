@@ -36,11 +36,13 @@ A key that has signed a change of roster which the plan lacks signs only if --in
 	}
 	home.RegisterKeys(cmd, &keyFiles)
 	cmd.Flags().StringArrayVar(&codes, "halt-code", nil, "the `code` that \"ark rescue halt\" has shown at your present halt; repeat it for each machine")
-	// --review lets a plan be read with no risk of signing it, which matters since a key signs only one. It is off because the command is
-	// there to sign. Give it while the parties compare fingerprints. journal/rescue.md says why they should compare first.
+	// --review lets a plan be read with no risk of signing it, which matters since a key signs only one. It is off by
+	// default because the command is there to sign. Give it while the parties compare fingerprints. journal/rescue.md
+	// says why they should compare first.
 	cmd.Flags().BoolVar(&review, "review", false, "show what would be signed, check the drafts that --key has signed, and sign nothing")
-	// --instead-of lets a rescue go on after a draft has been dropped. It is off because the draft may have been saved as the disks were lost.
-	// Give it once the parties have agreed to decline that change. See journal/bugs/rescue-rivals-a-change.md.
+	// --instead-of lets a rescue go on after a draft has been dropped. It is off by default because the draft may have
+	// been saved as the disks were lost. Give it once the parties have agreed to decline that change. See
+	// journal/bugs/rescue-rivals-a-change.md.
 	cmd.Flags().StringArrayVar(&dropped, "instead-of", nil, "the `fingerprint` of a change of roster that this key has signed, and that has no certificate")
 	return cmd
 }

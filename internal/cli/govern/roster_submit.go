@@ -20,8 +20,9 @@ func (a *App) rosterSubmitCommand() *cobra.Command {
 	// both of the conditions in its help hold. See journal/changing-the-roster.md and
 	// journal/bugs/moved-seat-counted.md.
 	cmd.Flags().BoolVar(&handover, "handover", false, "the outgoing operator will run until its epoch ends, and the new key has a prepared directory, so count that seat as live")
-	// --without keeps one party from holding up a new revision of the rules. It is off because an operator that is left behind is one of the
-	// four faults until it upgrades. Give it for a party that is down for long, or will not say that it has upgraded. See journal/revisions.md.
+	// --without keeps one party from holding up a new revision of the rules. It is off by default because an operator
+	// that is left behind is one of the four faults until it upgrades. Give it for a party that is down for long, or
+	// will not say that it has upgraded. See journal/revisions.md.
 	cmd.Flags().StringArrayVar(&without, "without", nil, "switch to a new revision of the rules although this `operator` may be unable to follow; may be repeated")
 	cmd.MarkFlagsMutuallyExclusive("handover", "without")
 	cmd.PreRun = func(*cobra.Command, []string) {

@@ -10,8 +10,8 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// A Sighting is a version of a name whose data has been shown or written here. Retired keys may have made that version up, so its
-// number alone does not say which record it was.
+// A Sighting is a version of a name whose data has been shown or written from this home. Retired keys may have forged
+// that version, so its number alone does not identify the record.
 type Sighting struct {
 	Version uint64        // 0 if there is none
 	Digest  record.Digest // zero if only the number is known

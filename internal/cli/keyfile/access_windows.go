@@ -11,7 +11,8 @@ import (
 // everybody lists the groups to which any user of a machine belongs.
 var everybody = []windows.WELL_KNOWN_SID_TYPE{windows.WinWorldSid, windows.WinAuthenticatedUserSid, windows.WinBuiltinUsersSid, windows.WinInteractiveSid}
 
-// CheckAccess fails if a file's access list lets every user read it. A file with no list passes, since the FAT of a USB stick can have none.
+// CheckAccess fails if a file's access list lets every user read it. A file with no list passes, since a USB stick's
+// FAT file system has no access lists.
 func CheckAccess(path string) error {
 	var list *windows.ACL
 	if descriptor, _ := windows.GetNamedSecurityInfo(path, windows.SE_FILE_OBJECT, windows.DACL_SECURITY_INFORMATION); descriptor != nil {

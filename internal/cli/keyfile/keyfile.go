@@ -207,8 +207,9 @@ func checkKnown(der []byte) error {
 	return nil
 }
 
-// Public reads a public key, given with its checksum or as the name of a file that holds either half. A form that has no
-// checksum is taken only from a file, since it has probably not been typed.
+// Public reads a public key. The argument is the key with its checksum, or the name of a file that holds the public or
+// the private key. A key without a checksum is accepted only from a file, where it is unlikely to have been typed by
+// hand.
 func Public(arg string) (record.PublicKey, error) {
 	key, textErr := record.ParsePublicKey(strings.TrimPrefix(arg, publicPrefix))
 	if textErr == nil {

@@ -84,8 +84,8 @@ still work without the new passphrase. A forgotten passphrase is a lost key.`,
 			return nil
 		},
 	}
-	// --remove lets a program read the key unattended. It is off because whoever copies the file then has the key. Give it when the key
-	// moves to a service, such as "ark updates".
+	// --remove lets a program read the key unattended. It is off by default because whoever copies the file then has
+	// the key. Give it when the key moves to a service, such as "ark updates".
 	cmd.Flags().BoolVar(&remove, "remove", false, "store the key without a passphrase")
 	// --new-from lets a script change a passphrase without putting the bare key on the disk. A person types the new one.
 	cmd.Flags().StringVar(&newFile, "new-from", "", "read the new passphrase from this `file`; $"+shell.PassphraseFile+" names the old one's")

@@ -17,8 +17,8 @@ import (
 	"github.com/ark-registry/ark/internal/store/files"
 )
 
-// registerWait adds --wait, which gets a claim into the first draw whatever this machine's clock says. It is off because the command may
-// then run for days. Give it before an opening. See journal/waiting-for-the-bell.md.
+// registerWait adds --wait, which gets a claim into the first draw whatever this machine's clock says. It is off by
+// default because the command may then run for days. Give it before an opening. See journal/waiting-for-the-bell.md.
 func (f *writeFlags) registerWait(cmd *cobra.Command) {
 	cmd.Flags().BoolVar(&f.wait, "wait", false, "if the registry has not opened for claims, wait until it does")
 }

@@ -155,8 +155,9 @@ func (a *App) ClaimCommand() *cobra.Command {
 	// new client's claim leaves only after about 270 ms (on the simulated clock:
 	// journal/bugs/sealed-for-an-old-roster.md). Give it for a race that starts at a known time.
 	cmd.Flags().StringVar(&at, "at", "", "send the claim at this `time`, as 2030-01-01T12:00:00Z or +90s, on connections that are opened beforehand")
-	// --released makes a draft that follows the newest release, however recent. It is off because its lookup shows the name to servers
-	// before the claim is sealed. Give it when a plain draft has lost to a release. See journal/claims-without-a-link.md.
+	// --released makes a draft that follows the newest release, however recent. It is off by default because its lookup
+	// shows the name to servers before the claim is sealed. Give it when a plain draft has lost to a release. See
+	// journal/claims-without-a-link.md.
 	cmd.Flags().BoolVar(&f.released, "released", false, "with --propose: look the name up, and follow its release however recent that is")
 	// --from lets a claim that may be a repetition take a released name, which a blind retry must not do. It is off by
 	// default because its lookup shows the name to servers before the claim is sealed. Give it when the command asks

@@ -55,10 +55,11 @@ This shows its steps, and asks. If it is interrupted, run it again.`,
 	home.RegisterKeys(cmd, &p.keyFiles)
 	cmd.Flags().StringArrayVar(&p.spares, "spare", nil, "a spare key's `file`; give two (default: NAME-spare-1.key and NAME-spare-2.key)")
 	cmd.Flags().StringVar(&p.manager, "manager", "", "the `name` that takes everyday edits (default: NAME-records)")
-	// --no-manager leaves a thief of one key no way to add records. It is off because every edit then needs two keys, which tempts owners to
-	// keep them together. Give it for a name that seldom changes. See journal/protecting-a-name.md.
+	// --no-manager leaves a thief of one key no way to add records. It is off by default because every edit then needs
+	// two keys, which tempts owners to keep them together. Give it for a name that seldom changes. See
+	// journal/protecting-a-name.md.
 	cmd.Flags().BoolVar(&p.noManager, "no-manager", false, "appoint no manager, so that every edit needs two keys")
-	// --yes is for scripts. It is off because one key cannot undo the transfer.
+	// --yes is for scripts. It is off by default because one key cannot undo the transfer.
 	cmd.Flags().BoolVarP(&p.yes, "yes", "y", false, "do not ask")
 	cmd.MarkFlagsMutuallyExclusive("manager", "no-manager")
 	return cmd

@@ -49,8 +49,9 @@ The registrar cannot take it back, or help if you lose the key. It is safe to ru
 		},
 	}
 	cmd.Flags().StringVarP(&keyFile, "key", "k", "", "the key `file` that is to own the name (default: owner.key in --home)")
-	// --keep-registrar lets the owner go on setting name servers in the registrar's shop. It is off because the registrar then decides
-	// what the name resolves to. Give it unless you mean to leave the registrar. See journal/epp.md.
+	// --keep-registrar lets the owner go on setting name servers in the registrar's shop. It is off by default because
+	// the registrar then decides what the name resolves to. Give it unless you mean to leave the registrar. See
+	// journal/epp.md.
 	cmd.Flags().BoolVar(&keepRegistrar, "keep-registrar", false, "let the registrar go on managing the name's records, as \"ark entrust\" does")
 	return cmd
 }

@@ -45,14 +45,15 @@ names the first. That is noted in a .signed file beside the key, and in --home.`
 		RunE: func(_ *cobra.Command, args []string) error { return a.signDraft(args[0], f) },
 	}
 	home.RegisterKeys(cmd, &f.keyFiles)
-	// --review lets a draft be read with no risk of signing it. It is off because the command is there to sign, and shows the draft first
-	// anyway. Give it for a draft that somebody else has made.
+	// --review lets a draft be read with no risk of signing it. It is off by default because the command is there to
+	// sign, and shows the draft first anyway. Give it for a draft that somebody else has made.
 	cmd.Flags().BoolVar(&f.review, "review", false, "show what would be signed, and sign nothing")
-	// --yes lets a script sign with no terminal. It is off because a thief who has one key needs only one careless signature. Give it only
-	// for a draft that has been reviewed. See journal/safe-defaults.md.
+	// --yes lets a script sign with no terminal. It is off by default because a thief who has one key needs only one
+	// careless signature. Give it only for a draft that has been reviewed. See journal/safe-defaults.md.
 	cmd.Flags().BoolVarP(&f.yes, "yes", "y", false, "do not ask, whatever the draft does")
-	// --instead-of lets the parties go on after a draft has been dropped. It is off because both drafts stay good, and a retired key could
-	// have the dropped one certified. Give it once all have agreed to drop that draft. See journal/bugs/dropped-replacement.md.
+	// --instead-of lets the parties go on after a draft has been dropped. It is off by default because both drafts stay
+	// good, and a retired key could have the dropped one certified. Give it once all have agreed to drop that draft.
+	// See journal/bugs/dropped-replacement.md.
 	cmd.Flags().StringVar(&f.insteadOf, "instead-of", "", "the `fingerprint` of a dropped draft of the same roster, which this key has signed")
 	return cmd
 }

@@ -87,7 +87,8 @@ func (a *App) recipient(f *writeFlags, to *ownerFlags, allowUnproven bool) (_ re
 			atHand = append(atHand, key)
 		}
 	}
-	// An encrypted file does not show which key it holds, and its passphrase may be forgotten. So it counts only once it has been opened.
+	// An encrypted key file does not show which key it holds, and its passphrase may have been forgotten. So it counts
+	// as the user's key only once it has been opened.
 	for _, arg := range args {
 		key, err := keyfile.Public(arg)
 		isNeeded := err == nil && slices.Contains(recipient.Keys, key) && !slices.Contains(atHand, key) && !recipient.CanSign(atHand)

@@ -41,8 +41,9 @@ func (f *writeFlags) register(cmd *cobra.Command) {
 
 func (f *writeFlags) registerSigning(cmd *cobra.Command) {
 	home.RegisterKeys(cmd, &f.keyFiles)
-	// --propose lets a name's keys stay on other machines, or offline. It is off because the write then takes two more steps, "ark sign"
-	// and "ark submit". Give it for a cold key, or for an owner whose keys several people hold.
+	// --propose lets a name's keys stay on other machines, or offline. It is off by default because the write then
+	// takes two more steps, "ark sign" and "ark submit". Give it for a cold key, or for an owner whose keys several
+	// people hold.
 	cmd.Flags().StringVar(&f.propose, "propose", "", "only write a draft to this `file`, for \"ark sign\" on other machines")
 }
 

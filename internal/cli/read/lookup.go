@@ -60,8 +60,9 @@ It exits with 8 if the answer contradicts the newest certificate of the name in 
 	// journal/bugs/old-mirror-answers.md says how old such an answer can be.
 	cmd.Flags().BoolVar(&f.allowStale, "allow-stale", false, "if freshness cannot be proven, accept a certified record that may be out of date")
 	cmd.Flags().StringVarP(&f.out, "out", "o", "", "write the record's certificate to this `file`")
-	// --proof saves a lookup for somebody else to check, and --challenge shows them that it was made after they chose that text. They are
-	// off because the command has checked the lookup itself. Give both to prove to another who owns a name now.
+	// --proof saves a lookup for somebody else to check, and --challenge shows them that it was made after they chose
+	// that text. They are off by default because the command has checked the lookup itself. Give both to prove to
+	// another who owns a name now.
 	cmd.Flags().StringVar(&f.proof, "proof", "", "write the whole proof, of absence too, to this `file`, for \"ark verify\"")
 	cmd.Flags().StringVar(&f.challenge, "challenge", "", "make the proof show that it was made after this `text` was known")
 	cmd.MarkFlagsMutuallyExclusive("proof", "allow-stale")

@@ -83,7 +83,8 @@ type logView struct {
 
 func (o operatorView) log() logView { return logView{o.Epoch, o.View, o.Leader} }
 
-// momentBehind is by how many checkpoints operators that keep up may differ. They make about two a second, and are not all asked at once.
+// momentBehind is how many checkpoints apart operators may seem to be while all keep up. They make about two
+// checkpoints a second, and are not all asked at the same moment.
 const momentBehind = 3
 
 func viewOperator(r *roster.Roster, s client.Status) operatorView {
@@ -184,8 +185,8 @@ checkpoints conflict, which takes more than 4 liars.`,
 			return a.Briefly(cmd.Context(), func(ctx context.Context, c *client.Client) error { return a.status(ctx, c, f) })
 		},
 	}
-	// --links and --lanes only add tables to the output. They are off because those are long; give them to find a slow link or a seat that
-	// floods.
+	// --links and --lanes only add tables to the output. They are off by default because those are long; give them to
+	// find a slow link or a seat that floods.
 	cmd.Flags().BoolVar(&f.links, "links", false, "also show the round trip from each operator to each other")
 	cmd.Flags().IntSliceVar(&f.shards, "shard", nil, "show only these `shards`, and each of their operators")
 	cmd.Flags().BoolVar(&f.lanes, "lanes", false, "also show how much of each seat's lane waits at each operator")

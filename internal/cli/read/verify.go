@@ -55,14 +55,14 @@ give the other party a text that they could not have foreseen, for their --chall
 			return a.verifyAgainstRegistry(cmd.Context(), args)
 		},
 	}
-	// --challenge keeps an old proof from passing for a new one. It is off because certificates, and lookups made without that text, then
-	// fail. Give it when you chose the text for somebody's "ark lookup --proof".
+	// --challenge keeps an old proof from passing for a new one. It is off by default because certificates, and lookups
+	// made without that text, then fail. Give it when you chose the text for somebody's "ark lookup --proof".
 	cmd.Flags().StringVar(&challenge, "challenge", "", "fail unless the files hold only lookups that were made after this `text` was known")
-	// --offline needs no network. It is off because a seller's old certificate then passes. Give it to check what a name once was, and never
-	// who owns it. See journal/safe-defaults.md.
+	// --offline needs no network. It is off by default because a seller's old certificate then passes. Give it to check
+	// what a name once was, and never who owns it. See journal/safe-defaults.md.
 	cmd.Flags().BoolVar(&offline, "offline", false, "do not look the names up, so that a former owner's certificate passes too")
-	// --draw checks a lot and two ranks. It is off because that says nothing of who owns the name. Give it after losing a draw. See
-	// journal/waiting-for-the-bell.md.
+	// --draw checks a lot and two ranks. It is off by default because that says nothing of who owns the name. Give it
+	// after losing a draw. See journal/waiting-for-the-bell.md.
 	cmd.Flags().BoolVar(&draw, "draw", false, "check the .lost file that a claim leaves when it loses a draw")
 	cmd.MarkFlagsMutuallyExclusive("draw", "challenge")
 	return cmd

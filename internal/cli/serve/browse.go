@@ -65,8 +65,9 @@ Then leave it running. docs/visiting.md has the settings for other programs.`,
 	flags.BoolVar(&f.install, "install", false, "set up your browsers to use the proxy, and exit")
 	flags.BoolVar(&f.uninstall, "uninstall", false, "undo --install, delete the proxy's authority, and exit")
 	flags.StringVar(&f.listen, "listen", defaultProxy, "the proxy's `address`, on loopback; give the same to --install")
-	// --allow lets a name lead to a server in a private network. It is off because anybody's name could then lead a browser to the
-	// servers there whose keys are known. Give it the addresses of your own sites. See journal/browsing.md.
+	// --allow lets a name lead to a server in a private network. It is off by default because anybody's name could then
+	// lead a browser to the servers there whose keys are known. Give it the addresses of your own sites. See
+	// journal/browsing.md.
 	flags.StringSliceVar(&f.allow, "allow", nil, "private addresses or `networks` at which a site may be")
 	cmd.MarkFlagsMutuallyExclusive("install", "uninstall", "allow")
 	return cmd

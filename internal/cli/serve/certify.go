@@ -76,8 +76,9 @@ the mirror's key under revoked_relays in each shard's configuration, and restart
 	flags := cmd.Flags()
 	flags.StringVar(&f.mirrorKey, "mirror-key", "", "the mirror's public `key`, or its .pub file")
 	flags.StringVar(&f.addr, "addr", "", "its public `host:port`, for native clients")
-	// --url lets browsers find the mirror and write through it. It is off because only the operator knows whether the mirror has a public
-	// HTTP API, and where. Give it for one that has. journal/bugs/warrant-url.md says which addresses browsers accept.
+	// --url lets browsers find the mirror and write through it. It is off by default because only the operator knows
+	// whether the mirror has a public HTTP API, and where. Give it for one that has. journal/bugs/warrant-url.md says
+	// which addresses browsers accept.
 	flags.StringVar(&f.url, "url", "", "the public `address` of its HTTP API, for browsers")
 	flags.IntVar(&f.days, "days", defaultWarrantDays, "for how many days the warrant holds")
 	flags.StringVarP(&f.out, "out", "o", "", "the `file` to write; an earlier warrant there is replaced")

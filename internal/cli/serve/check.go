@@ -53,8 +53,8 @@ rush would, so choose a quiet time. Peers refuse or break off the test of a link
 	}
 	values = registerConfigs(cmd)
 	// --quick saves the time and the load of the measurements: a whole check took 14 to 18 s, and 81 s on a narrow link
-	// (journal/operator-check.md). It is off because a machine that is too slow looks well until the first rush. Give it after editing the
-	// files of a machine that has been measured.
+	// (journal/operator-check.md). It is off by default because a machine that is too slow looks well until the first
+	// rush. Give it after editing the files of a machine that has been measured.
 	cmd.Flags().BoolVar(&quick, "quick", false, "check the files only, and measure nothing")
 	return cmd
 }

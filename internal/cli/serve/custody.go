@@ -185,8 +185,9 @@ func whyWait(key record.PublicKey, shard int, r *roster.Roster, accounts []clien
 	return ""
 }
 
-// runsElsewhere reports whether the key itself has answered, or more peers than may lie have a link to its seat. The peers know
-// even if the seat's host name has been pointed at this machine, since they keep their connections to the old one.
+// runsElsewhere reports whether an operator with this key is running on another machine: the key itself has answered,
+// or more than f peers have a link to its seat. The peers know even if the seat's host name now points at this machine,
+// since they keep their connections to the old one.
 func runsElsewhere(key record.PublicKey, shard int, r *roster.Roster, accounts []client.Status) bool {
 	seat, seated := r.Seat(key)
 	linked := 0

@@ -59,12 +59,13 @@ With --upstream and --clients it needs none: make it the machine's only name ser
 	flags := cmd.Flags()
 	flags.StringVar(&f.Addr, "listen", "127.0.0.1:5300", "`address` for UDP and TCP")
 	flags.StringVar(&f.key, "dnssec-key", "", "the gateway's key `file`, made if need be (default: in --home)")
-	// --anchor writes the files with which a resolver validates the gateway's answers. It is off because only the user knows where a
-	// resolver will look for them. Give it when one does. journal/dns.md tries the resolvers' recipes.
+	// --anchor writes the files with which a resolver validates the gateway's answers. It is off by default because
+	// only the user knows where a resolver will look for them. Give it when one does. journal/dns.md tries the
+	// resolvers' recipes.
 	flags.StringVar(&f.anchor, "anchor", "", "write the trust anchor to this `file` as a DS record, and to file.bind for BIND and delv")
-	// --data has the gateway hold the ledger itself, so that a lookup needs no mirror, and no proof to fetch and check. One core then gave 13
-	// to 23% more answers (journal/dns-speed.md). It is off because it takes a mirror's disk, memory and traffic. Give it to a gateway that
-	// is busy enough to need a mirror of its own.
+	// --data has the gateway hold the ledger itself, so that a lookup needs no mirror, and no proof to fetch and check.
+	// One core then gave 13 to 23% more answers (journal/dns-speed.md). It is off by default because it takes a
+	// mirror's disk, memory and traffic. Give it to a gateway that is busy enough to need a mirror of its own.
 	flags.StringVar(&f.data, "data", "", "keep a copy of all names in this `directory`, to answer more queries a second")
 	flags.DurationVar(&f.MaxTTL, "max-ttl", dns.DefaultMaxTTL, "the cap on every TTL")
 	// --cache answers a repeated query without a new lookup, which takes about a quarter of a second across real
@@ -73,9 +74,10 @@ With --upstream and --clients it needs none: make it the machine's only name ser
 	// often and such an age does no harm.
 	flags.DurationVar(&f.CacheFor, "cache", 0, "use each proof again for this long; answers may then be that much out of date")
 	flags.IntVar(&f.CacheNames, "cache-names", dns.DefaultCacheNames, "how many names --cache may hold; each KiB of data counts as one more")
-	// --upstream lets the gateway be a machine's only name server, with no resolver in front. It is off because the upstream is the user's
-	// choice, and the gateway does not validate an owner's signed zone. Give it on a laptop. In single runs over loopback it passed 79,407
-	// queries a second upstream, and followed a delegation 7,756 times a second (journal/dns.md).
+	// --upstream lets the gateway be a machine's only name server, with no resolver in front. It is off by default
+	// because the upstream is the user's choice, and the gateway does not validate an owner's signed zone. Give it on a
+	// laptop. In single runs over loopback it passed 79,407 queries a second upstream, and followed a delegation 7,756
+	// times a second (journal/dns.md).
 	flags.StringSliceVar(&f.Upstream, "upstream", nil, "also follow delegations and CNAMEs, and pass other names to this `resolver`: an IP address, or the path of a resolv.conf")
 	// --clients frees networks from the limit on replies, which is 5,000 a second for a /24 that has shown its address
 	// (journal/bugs/dns-unlimited.md), and lets them use --upstream. It is empty by default because an open resolver

@@ -48,16 +48,17 @@ With a key and a warrant from "ark operator certify", it also takes writes for t
 	// --shard spares the mirror the disk, memory and traffic of the other shards. The mirror then cannot answer for
 	// every name. Give it when all shards are too much for one machine.
 	flags.IntSliceVar(&f.shards, "shard", nil, "serve only these shards")
-	// --upstream names the server to fetch the ledger from. It is off because a mirror finds a nearby one among those of the genesis file
-	// and the roster. Give it at a site whose mirrors are in neither: each then spares the operators a copy (journal/one-feed-for-a-city.md).
+	// --upstream names the server to fetch the ledger from. It is off by default because a mirror finds a nearby one
+	// among those of the genesis file and the roster. Give it at a site whose mirrors are in neither: each then spares
+	// the operators a copy (journal/one-feed-for-a-city.md).
 	flags.StringSliceVar(&f.upstreams, "upstream", nil, "`address` of a nearby mirror to fetch new records from (default: one that it finds)")
 	// --key and --warrant make this mirror a relay, which takes writes for a seat, from browsers too
 	// (journal/mirrors-for-crowds.md). Only an operator can give a warrant, so they are for an operator's own mirrors.
 	// See roster.Operator.Relays for how clients find them.
 	flags.StringVar(&f.key, "key", "", "the key `file` of a certified mirror")
 	flags.StringVar(&f.warrant, "warrant", "", "its warrant `file`")
-	// --tls-cert and --tls-key keep the web page from being altered on its way to a browser. They are off because they need a certificate.
-	// Give them to a public mirror that has no proxy to do that.
+	// --tls-cert and --tls-key keep the web page from being altered on its way to a browser. They are off by default
+	// because they need a certificate. Give them to a public mirror that has no proxy to do that.
 	flags.StringVar(&f.tlsCert, "tls-cert", "", "a PEM `file` with a certificate, to serve --http over TLS; it is read again when renewed")
 	flags.StringVar(&f.tlsKey, "tls-key", "", "a PEM `file` with that certificate's key")
 	flags.StringSliceVar(&f.witnesses, "witness", nil, "have the transparency witness at this `URL` countersign each checkpoint")

@@ -72,8 +72,9 @@ lapses as soon as the operator sees that its peers have begun without it.`,
 		return a.runOperator(ctx, s)
 	})
 	run.Flag("config").Usage = "the shard's configuration `file`"
-	// --true-end lets a newcomer join when too few of the staying seats can show it where the old roster ended. It is off because a false
-	// digest makes the newcomer a fifth faulty key. Give it when "ark status" asks for it. See journal/bugs/two-ends.md.
+	// --true-end lets a newcomer join when too few of the staying seats can show it where the old roster ended. It is
+	// off by default because a false digest makes the newcomer a fifth faulty key. Give it when "ark status" asks for
+	// it. See journal/bugs/two-ends.md.
 	run.Flags().StringVar(&trueEnd, "true-end", "", "for a newcomer that awaits it: the `digest` that the outgoing operator has logged as its end, from that party itself")
 
 	return shell.Group("operator", "Run one of the operators", "Install and run an operator, which has a process for each shard. deploy/operator.toml explains\nthe configuration files, and docs/operating.md everything else.",

@@ -92,8 +92,9 @@ quorum for five minutes stops serving, so that their copies expire. docs/dns.md 
 	// --secondary lets ordinary name servers fetch the zone, and tells them of each change. Nobody is listed by default, since only the
 	// user knows their addresses, so list each of yours. journal/dns.md discusses the transfers.
 	flags.StringSliceVar(&f.secondaries, "secondary", nil, "IP `addresses`, with a port if it is not 53, or networks like 192.0.2.0/24, that are notified and may transfer")
-	// --tsig-key keeps a secondary's address from being enough to pass for it, and lets the secondary check the zone's source. It is off
-	// because both ends need the secret. Give it whenever transfers cross a network that you do not trust.
+	// --tsig-key keeps a secondary's address from being enough to pass for it, and lets the secondary check the zone's
+	// source. It is off by default because both ends need the secret. Give it whenever transfers cross a network that
+	// you do not trust.
 	flags.StringVar(&f.key, "tsig-key", "", "a `file` of keys, each a line hmac-sha256:NAME:SECRET; every request must be signed with one of them")
 	flags.StringVar(&f.Dir, "dir", "", "the `directory` for the copies of the ledgers (default: in --home)")
 	flags.DurationVar(&f.Interval, "interval", primary.DefaultInterval, "the time between looks at the registry")

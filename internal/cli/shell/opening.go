@@ -25,9 +25,9 @@ const none = "none"
 
 // Register adds the flags to a command.
 //
-// The rules keep the quickest and the greediest from taking the best names. They are off because a draw makes each claim take about ten
-// seconds, and because only a launch team can choose the times and the amount. Set them for any registry that opens to the public. See
-// journal/opening.md.
+// The rules keep the quickest and the greediest from taking the best names. They are off by default because a draw
+// makes each claim take about ten seconds, and because only a launch team can choose the times and the amount. Set them
+// for any registry that opens to the public. See journal/opening.md.
 func (f *OpeningFlags) Register(flags *pflag.FlagSet) {
 	f.flags = flags
 	flags.StringVar(&f.opensAt, "opens-at", "", "take no claim before this `time`, as in \"2030-01-01 12:00 UTC\", or none; it needs --draw-until")

@@ -112,8 +112,8 @@ func confined(title string, below int) *x509.Certificate {
 	}
 }
 
-// certify returns a certificate for one host. With a second name on it, a browser would send that name's requests down the same
-// connection, to a server that has been checked only for the first.
+// certify returns a certificate for a single host. If the certificate had a second name, a browser would send that
+// name's requests down the same connection, to a server that has been checked only for the first.
 func (a *Authority) certify(host string) (tls.Certificate, error) {
 	der, err := x509.CreateCertificate(rand.Reader, &x509.Certificate{
 		DNSNames: []string{host}, NotBefore: time.Now().Add(-time.Hour), NotAfter: time.Now().Add(24 * time.Hour),

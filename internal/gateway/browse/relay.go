@@ -13,8 +13,9 @@ import (
 const (
 	// linger is how long one side may go on sending after the other has finished.
 	linger = 10 * time.Second
-	// stall is how long a site may leave an upload unread. The proxy cannot see a browser leave while it waits to write, so without this
-	// a site could keep each of its connections for ever. A browser has no such limit, since it may pause a download.
+	// stall is how long a site may leave an upload unread. While the proxy waits to write, it cannot see that the
+	// browser has left, so without this limit a site could keep each connection for ever. Browsers get no such limit,
+	// since a browser may pause a download.
 	stall = 2 * time.Minute
 	// batchSize is how much one system call may move. The library alone makes two calls for each record of 16 KiB, which cost a quarter
 	// of the speed (journal/browsing.md).

@@ -12,8 +12,9 @@ import (
 	"github.com/ark-registry/ark/internal/gateway/zone"
 )
 
-// The library checks signatures, digests and hashes. This file walks the chain, from the registry's DS record down to a reply. Whatever is
-// not proven is refused, so unlike a resolver it never has to prove that a zone is unsigned.
+// The DNS library checks signatures, digests and hashes. This file walks the chain of trust, from the registry's DS
+// record down to a reply. It refuses whatever is not proven, so unlike a resolver it never has to prove that a zone is
+// unsigned.
 
 // Signatures and digests that rest on SHA-1 can be forged, so they prove nothing.
 var (

@@ -27,8 +27,9 @@ func usable(set []dns.RR) []*dns.TLSA {
 	})
 }
 
-// Check returns nil if a server's certificates match a pin. If the server's own key is pinned, its certificate's names, dates and issuer
-// do not count. If an authority is pinned they do, and the server must send that authority's certificate too.
+// Check returns nil if a server's certificates match a pin. If the server's own key is pinned, its certificate's names,
+// dates and issuer are ignored. If an authority is pinned, they are checked, and the server must send that authority's
+// certificate too.
 func (s *Site) Check(chain []*x509.Certificate) error {
 	if len(chain) == 0 {
 		return ErrWrongKey

@@ -13,8 +13,8 @@ type Ledger interface {
 	Lookup(name record.NameHash, known record.Digest, deadline time.Time, done func(*record.Record, error))
 }
 
-// WithLedger returns a Registry that looks names up in ledger. Whatever that refuses goes to remote, so a gateway answers while its copy
-// catches up, and when the operators will take no more from it.
+// WithLedger returns a Registry that looks names up in ledger, and falls back on remote for any lookup that ledger
+// refuses. So a gateway goes on answering while its copy catches up, and when the operators limit its questions.
 func WithLedger(ledger Ledger, remote Registry) Registry { return &ledgerFirst{remote, ledger} }
 
 type ledgerFirst struct {

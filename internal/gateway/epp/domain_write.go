@@ -259,7 +259,8 @@ func (v *view) keepStrayAddresses(servers []server) error {
 	return nil
 }
 
-// markShared finds out which of a domain's servers another domain uses too. That one would stop resolving if the host lost its addresses.
+// markShared finds out which of a domain's name servers are also used by another domain. That other domain would stop
+// resolving if the host lost its addresses.
 func (c *command) markShared(servers []server, readded []string, name string) error {
 	for i, s := range servers {
 		if parentOf(s.name) != name || s.isObject || slices.Contains(readded, s.name) {

@@ -11,7 +11,8 @@ import (
 
 // This file answers queries about a domain whose write has no outcome yet. RFC 5731 and 5732 have those succeed, with a status that says so.
 
-// query is look for a command that only reads. If a write keeps the name's turn, it returns that too, with the name as it was before.
+// query is like look, for a command that only reads. If an unfinished write holds the name's turn, query returns that
+// write too, with the name as it was before the write.
 func (c *command) query(name string) (*view, *write, error) {
 	if w := c.backlog.of(name); w.isClaim() || w != nil && w.route.Load() == byPoll { // These writes may take hours, so do not wait for them.
 		if v, w, err := c.readBeside(c.ctx, name); v != nil || err != nil {

@@ -6,7 +6,8 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// A shard is the gateway's work for one shard of the registry. Each has its own, so that one which is down delays no name in another.
+// A shard holds the gateway's work for one shard of the registry. The shards are kept apart, so that one which is down
+// delays no name in another.
 type shard struct {
 	number  int
 	private chan *privateLookup

@@ -73,8 +73,8 @@ func (v *view) refuseStranger() error {
 	return nil
 }
 
-// ownerFor returns who is to own a domain of the registrar's. Whoever has a transfer code needs no gateway to use it, so the only way to
-// prohibit a transfer is to take the code's key out of the record.
+// ownerFor returns the owner that a domain of the registrar's should have. Whoever has a transfer code can use it
+// without the gateway, so the only way to prohibit a transfer is to take the code's key out of the owner.
 func (s *Server) ownerFor(d *domain) record.Owner {
 	o := record.Sole(s.cfg.Key.Public())
 	if d.Code != nil && !d.has(clientTransferProhibited) {

@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	// timePerRecord is how long an included name waits for each record that its last change has altered in other names, and for each of
-	// those names. A change of one address for 100,000 customers is followed by a wait of five minutes.
+	// timePerRecord paces the changes of an included name. Its next change waits this long for each record that its
+	// last change altered in other names, and for each of those names. So a change of one address for 100,000 customers
+	// is followed by a wait of five minutes.
 	timePerRecord = time.Millisecond
 	// maxWait bounds how long an included name's change waits.
 	maxWait = time.Hour

@@ -17,8 +17,9 @@ func (x *Index) tenure(target string, s Snapshot) (record.Tenure, error) {
 	return t.at(s.Pages).tenure, nil
 }
 
-// reached returns, once each, the names that have not changed between two snapshots, but whose records may have. Those are the includers
-// of a name that has changed, and the names whose own or included servers lie in a name that has been claimed or released.
+// reached returns, once each, the names that have no new version between two snapshots, but whose served records may
+// have changed. Those are the names that include a changed name, and the names whose own or included name servers lie
+// in a name that has been claimed or released.
 func (x *Index) reached(from, to Snapshot) (reached []versioned) {
 	seen := map[string]bool{}
 	add := func(n versioned) {

@@ -12,8 +12,8 @@ func Get(memo []byte, program string, into any) bool {
 	return json.Unmarshal(memo, &members) == nil && json.Unmarshal(members[program], into) == nil
 }
 
-// With returns a memo in which a program's member is a value. Other members are kept. A memo that is no JSON object is
-// its writer's own, so that is an error.
+// With returns a copy of a memo, as a JSON object, in which the member named program has the given value. Other members
+// are kept. A memo that is not a JSON object belongs wholly to its writer, so With returns an error for it.
 func With(memo []byte, program string, value any) ([]byte, error) {
 	members := map[string]json.RawMessage{}
 	if len(memo) > 0 && (json.Unmarshal(memo, &members) != nil || members == nil) {

@@ -42,9 +42,10 @@ var (
 	errMalformed = errors.New("the message is malformed")
 )
 
-// StrictGuard is the DecorateReader of a dns.Server. Of a message that is not safe to unpack, or that the library cannot read, it passes on
-// the header alone, so the handler gets a request with no question. The library would answer the latter by itself, and as if it had been
-// a query. The price is that each message is unpacked twice. If a record is at fault, the request has an empty answer of its type.
+// StrictGuard is the DecorateReader of a dns.Server. If a message is not safe to unpack, or the library cannot read it,
+// StrictGuard passes on only its header, so the handler gets a request with no question. Otherwise the library would
+// answer an unreadable message by itself, as if it had been a query. The price is that each message is unpacked twice.
+// If a record is at fault, the request has an empty answer of that record's type.
 func StrictGuard(r dns.Reader) dns.Reader { return guard{r} }
 
 type guard struct{ inner dns.Reader }
@@ -126,8 +127,9 @@ type walker struct {
 	visit      func(recordAt, typeAt int) // is given the offsets of each record and its type; may be nil
 }
 
-// message pays for the names and lists in the whole message, and returns how many questions and records it has. It refuses whatever it
-// cannot follow, since the library might read on. Like the library, it forgives a message that ends before its header's counts are reached.
+// message charges the budget for the names and lists in the whole message, and returns how many questions and records
+// it has. It refuses whatever it cannot follow, since the library might read further. Like the library, it accepts a
+// message that ends before its header's counts are reached.
 func (w *walker) message() (entries int, err error) {
 	if len(w.packet) < headerSize {
 		return 0, errMalformed

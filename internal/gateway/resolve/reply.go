@@ -20,7 +20,8 @@ import (
 // admits the largest reply of addresses: over 4,000 of them, at a name of 75 characters.
 const maxMemory = 640 << 10
 
-// A thousand queries may wait at once, and their budgets would add up to 640 MiB. So only maxLarge of them may take more than usualMemory.
+// A thousand queries may wait at once, and their budgets of memory would add up to 640 MiB. So only maxLarge of them
+// may take more than usualMemory.
 const (
 	usualMemory = 64 << 10
 	maxLarge    = 128

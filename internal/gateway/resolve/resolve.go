@@ -150,8 +150,8 @@ func (t *task) ask(q Question, reply *dns.Msg) (_ *dns.Msg, speaksFor func(name 
 	return reply, func(name string) bool { return zone.Within(name, cut) }, err
 }
 
-// follow takes from a reply the records that lead from q.Name to the answer, as far as its source may speak. If that does
-// not complete the answer, end is the name to ask about next.
+// follow takes from a reply the records that lead from q.Name to the answer, as far as the reply's source has authority
+// for them. If that does not complete the answer, end is the name to ask about next.
 func follow(reply *dns.Msg, q Question, speaksFor func(string) bool) (chain []dns.RR, end string, complete bool) {
 	// The records are grouped by owner first, or each link of a long chain would cost a pass over a large reply.
 	records, redirections := map[string][]dns.RR{}, map[string][]dns.RR{}

@@ -18,7 +18,8 @@ import (
 // maxReply has room for a few signatures of the largest kinds.
 const maxReply = 16 << 10
 
-// signatureLines is the form of a witness's reply. Whoever relies on a witness checks its signature, with a key that the mirror lacks.
+// signatureLines matches the form of a witness's reply. The mirror checks only the form, since it lacks the witness's
+// key. Whoever relies on a witness checks the signature.
 var signatureLines = regexp.MustCompile(`^(— [!-*,-~]+ [A-Za-z0-9+/]{8,}={0,2}\n){1,4}$`)
 
 // A witness is what the mirror knows of one witness of one log.

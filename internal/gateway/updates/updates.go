@@ -55,8 +55,9 @@ type Config struct {
 	Registry Registry
 	Names    []string        // canonical
 	Keys     []record.Signer // of the names that they include
-	// AsOwner lets Keys be the names' own, which spares each a second name. It is off because whoever breaks into the server can then take
-	// the names. Turn it on for a name whose loss would not matter. See journal/managers.md.
+	// AsOwner lets Keys be the names' own, which spares each a second name. It is off by default because whoever breaks
+	// into the server can then take the names. Turn it on for a name whose loss would not matter. See
+	// journal/managers.md.
 	AsOwner bool
 	// Keep may be nil. It durably stores a write's certificate before the client is answered. A rescue may need it.
 	Keep func(*cert.Certified) error

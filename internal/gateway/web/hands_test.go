@@ -194,8 +194,8 @@ func await(t *testing.T, what string, holds func() bool) {
 }
 
 func (b *browser) photograph(name string) {
-	// ARK_SCREENSHOTS names a directory for pictures of the page. It is off because no test judges them; set it to look
-	// at a change of layout.
+	// ARK_SCREENSHOTS names a directory for pictures of the page. It is off by default because no test judges them; set
+	// it to look at a change of layout.
 	dir := os.Getenv("ARK_SCREENSHOTS")
 	if dir == "" {
 		return

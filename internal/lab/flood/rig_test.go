@@ -28,8 +28,8 @@ import (
 )
 
 // -full floods the limits that are shipped, and not a sixteenth of them. Only that showed replies which took 2,332 MiB
-// (journal/hostile-clients.md). It is off because it needs 10,000 file descriptors. Give it after a change to the limits on connections or
-// buffers.
+// (journal/hostile-clients.md). It is off by default because it needs 10,000 file descriptors. Give it after a change
+// to the limits on connections or buffers.
 var full = flag.Bool("full", false, "use the default limits; needs 10,000 file descriptors")
 
 // patience is when an honest client counts as starved.

@@ -20,9 +20,10 @@ import (
 )
 
 var (
-	// -mutate shows that some test notices the loss of each rule; without it a mutation is only checked to fit the code, which once hid two
-	// that nothing caught (journal/changed-tests.md). It is off because it runs a judge for each. "make test" gives it, and so
-	// should whoever changes the core or a test's judge. See journal/simulator.md.
+	// -mutate shows that some test notices the loss of each rule; without it a mutation is only checked to fit the
+	// code, which once hid two that nothing caught (journal/changed-tests.md). It is off by default because it runs a
+	// judge for each. "make test" gives it, and so should whoever changes the core or a test's judge. See
+	// journal/simulator.md.
 	runMutants  = flag.Bool("mutate", false, "run the tests with each mutation, and demand that they fail (some minutes)")
 	mutantSeeds = flag.Int("mutant-seeds", 3000, "how many seeds may be needed to catch a mutation")
 )

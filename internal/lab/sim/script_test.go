@@ -18,8 +18,8 @@ import (
 // Some attacks need more precision than chance supplies. In a scenario the liars' machines are usually switched off, and the
 // script says what is signed with their keys. The referee judges as in any run.
 
-// -trace prints a transcript. It is off because that is long; give it to follow one scenario, as journal/simulator.md
-// shows.
+// -trace prints a transcript. It is off by default because that is long; give it to follow one scenario, as
+// journal/simulator.md shows.
 var traced = flag.Bool("trace", false, "print all that happens in the scenarios")
 
 // The liars of most scenarios. With seat 0 among them, they lead the first view.

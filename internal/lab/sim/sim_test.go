@@ -20,8 +20,8 @@ var (
 	seeds = flag.Uint64("seeds", 2000, "how many seeds to run")
 	from  = flag.Uint64("from", 1, "the first of them")
 	step  = flag.Uint64("step", 1, "from one to the next; with -from 50 -step 50, all have 13 seats")
-	// -seed replays one run with its transcript. It is off because the other seeds then do not run; give it for one
-	// that has failed, as journal/simulator.md shows.
+	// -seed replays one run with its transcript. It is off by default because the other seeds then do not run; give it
+	// for one that has failed, as journal/simulator.md shows.
 	seed = flag.Uint64("seed", 0, "run only this seed, and print all that happens")
 
 	maxFailures = flag.Uint64("failures", 10, "stop after this many seeds have failed")

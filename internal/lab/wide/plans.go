@@ -154,15 +154,17 @@ func parse(args []string) (o options, recordings []string, err error) {
 	// plans choose theirs. Give it once the episodes pass without. journal/wide-check.md has runs with up to five.
 	flags.Func("liars", "the `seats` that lie, such as 2,8,11", o.setLiars)
 	flags.Func("lies", "the `behaviours` of each liar in turn (default "+strings.Join(o.lies, ",")+")", listOf(&o.lies))
-	// --upgrade-from checks that this build takes over an older one's files and signatures. It is off because it needs that older program.
-	// Give it after a change of format or protocol. journal/wide-check.md has such runs from d98578b.
+	// --upgrade-from checks that this build takes over an older one's files and signatures. It is off by default
+	// because it needs that older program. Give it after a change of format or protocol. journal/wide-check.md has such
+	// runs from d98578b.
 	flags.StringVar(&o.older, "upgrade-from", "", "found the registry with this older ark `program`. All are upgraded at once, unless an episode does it in turn")
 	flags.StringVar(&o.dir, "dir", "", "a new `directory` for data, logs and recordings (default: a temporary one, kept on failure)")
 	flags.StringVar(&o.bin, "bin", "", "the `directory` of the programs; those that are missing are built there (default: a temporary one)")
-	// --keep, like --dir, leaves a passing run to be looked into. It is off because logs and recordings are large.
+	// --keep, like --dir, leaves a passing run to be looked into. It is off by default because logs and recordings are
+	// large.
 	flags.BoolVar(&o.keep, "keep", false, "keep the logs and the recording of a run that passes")
-	// --falsify shows that the judge can fail. It is off because it judges the recording again for each falsehood, and the plan "readers"
-	// does so anyway. Give it after a change to the judge.
+	// --falsify shows that the judge can fail. It is off by default because it judges the recording again for each
+	// falsehood, and the plan "readers" does so anyway. Give it after a change to the judge.
 	flags.BoolVar(&o.falsify, "falsify", false, "also falsify the recording in many ways, and demand that the judge catches each")
 	// --unhurried keeps a busy machine from failing a run. It is off by default because it also hides a registry that
 	// has become slow. Give it only where the cores are shared, and never for a run that is to show that those promises

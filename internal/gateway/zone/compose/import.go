@@ -17,7 +17,8 @@ import (
 // ErrNoOrigin means that a zone file does not say which domain it is for.
 var ErrNoOrigin = errors.New("the file does not say which domain it is for")
 
-// maxImported bounds the entries and the records of a file, with those that are left out. A signed zone has four for each of its owner's.
+// maxImported bounds the entries and the records of an imported file, including those that are left out. A signed zone
+// has four records for each one that its owner wrote.
 const maxImported = 20 * zone.MaxEntries
 
 var errTooMany = fmt.Errorf("a name has room for %d records; delegate a larger zone with NS records", zone.MaxEntries)

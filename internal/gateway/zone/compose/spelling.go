@@ -9,8 +9,9 @@ import (
 	"github.com/ark-registry/ark/internal/gateway/zone/rrtext"
 )
 
-// Records are compared, signed and served with their names in lower case. But a tool such as Terraform reads back what it has
-// written, and takes another case for another value. So the text of a name's data keeps the case of each target.
+// Records are compared, signed and served with their names in lower case. But a tool such as Terraform reads back what
+// it has written, and treats a change of case as a change of value. So the text of a name's data keeps the case of each
+// target.
 
 // A Spelling is the names in a record's data, as somebody has typed them.
 type Spelling []string

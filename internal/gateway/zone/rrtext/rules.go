@@ -101,8 +101,9 @@ func Normalize(rr dns.RR) error {
 	return nil
 }
 
-// lowerPrefixName puts the name in an A6 record in lower case. Of the types that DNSSEC signs so (RFC 4034, section 6.2), only that one
-// is kept as bytes. No label is so long that its length looks like a letter.
+// lowerPrefixName puts the name in an A6 record in lower case. DNSSEC signs the names in some types in lower case (RFC
+// 4034, section 6.2), and A6 is the only one of those that is kept as bytes. A label's length byte is never so large
+// that it could be mistaken for a letter.
 func lowerPrefixName(rr *dns.RFC3597) {
 	if rr.Hdr.Rrtype != typeA6 {
 		return
