@@ -22,8 +22,9 @@ func (v *Verdict) add(count int, examples []string) {
 	v.Violations, v.Examples = v.Violations+count, append(v.Examples, examples...)
 }
 
-// Recheck checks the histories of a run's parts. Each has its own clock, so reads are checked within each, and slots across
-// all. Given a genesis, it then looks up every written name, which must show every write that was saved.
+// Recheck checks the histories of a run's parts. Each part has its own clock, so reads are checked within each part,
+// and slots across all of them. Given a genesis, it then looks up every written name, which must show every write that
+// was saved.
 func Recheck(ctx context.Context, paths []string, partial bool, genesis *roster.Genesis) (v Verdict, err error) {
 	config := check.Config{Partial: partial}
 	if genesis != nil {

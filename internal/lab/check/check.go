@@ -215,8 +215,8 @@ func (c *Checker) linked(ch *chain, i int, name string) {
 	}
 }
 
-// signed checks the owner's signature on a new slot's record. A claim that was submitted as valid is spared: its digest
-// covers its signature.
+// signed checks the owner's signature on a new slot's record. It skips a claim that the load submitted as valid, since
+// the record's digest covers its signature.
 func (c *Checker) signed(ch *chain, i int, r *record.Record) {
 	if r == nil {
 		return

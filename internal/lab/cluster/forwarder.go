@@ -18,8 +18,9 @@ type ForwarderOrders struct {
 	Account bool          `json:"account,omitempty"` // the answer is null without this
 }
 
-// Forward is the forwarder's process: it carries packets until its orders end. It is apart from the load, so that the load's
-// garbage collector and scheduler cannot hold packets up, and so that its cost can be told.
+// Forward is the body of the forwarder's process: it carries packets until its orders end. It runs apart from the load,
+// so that the load's garbage collector and scheduler cannot delay packets, and so that its cost can be measured
+// separately.
 func Forward(cfg packets.Config, orders io.Reader, answers io.Writer) error {
 	f, err := packets.Forward(cfg)
 	if err != nil {

@@ -9,9 +9,9 @@ import (
 	"github.com/ark-registry/ark/internal/lab/wan"
 )
 
-// Ports come from below the range that the system hands to outgoing connections, so one is still free when its process starts,
-// or comes back after a kill. That range begins at 32768 by default, but near 16000 on some virtual machines. Ports come in
-// blocks, and listening on a block's first port keeps other clusters out of it.
+// Ports are taken from below the range that the system uses for outgoing connections, so a port is still free when its
+// process starts, or comes back after a kill. That range begins at 32768 by default, but near 16000 on some virtual
+// machines. Ports come in blocks, and a cluster reserves a block by listening on its first port.
 const firstPort, lastPort, portBlock = 13000, 15900, 32
 
 func loopback(port int) string { return fmt.Sprint("127.0.0.1:", port) }

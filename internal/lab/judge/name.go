@@ -85,8 +85,8 @@ func (j *judge) certified(requests []request, records chain) {
 		if err != nil {
 			continue
 		}
-		// A call of Claim that has lost may be shown the name's newest record. Another claim must then have the first version, and
-		// the name must not be just as the claimant wants it.
+		// A call of Claim that has lost may be shown the name's newest record. In that case another claim must have the
+		// first version, and the name must not be exactly as the claimant asked.
 		winner := shown
 		if r.isLostClaim() && records[1] != nil && shown.Version > 1 && !shown.SameState(r.sent) {
 			winner = records[1]

@@ -6,8 +6,8 @@ import (
 	"github.com/ark-registry/ark/internal/net/wire"
 )
 
-// bases lies to a newcomer about the bases on offer. Liars that forge in the same way agree, so each counts for the others.
-// The pages of a true base are spoilt as any others are.
+// bases lies to a newcomer about the bases on offer. Liars that forge in the same way offer the same base, so their
+// offers add up. The pages of a true base are spoilt like any other pages.
 func (c *Conn) bases(m *wire.Bases) {
 	lie := &wire.Bases{ID: m.ID, Offered: slices.Clone(m.Offered)}
 	lies := c.liar.choose(forge | stale | erase)

@@ -40,8 +40,8 @@ type postponed struct {
 // Leader returns the seat that has last proposed a block in this view, or -1 if none has.
 func (l *Liar) Leader() int { return int(l.lead.leader.Load()) }
 
-// Leeway returns how long the seat can hold back one of its blocks, and still have an honest operator see it decided in time.
-// One is enough, since it takes nine complaints to end a view.
+// Leeway returns how long the seat can hold back one of its blocks, and still have one honest operator see it decided
+// in time. One is enough, since it takes nine complaints to end a view, and only nine operators are honest.
 func (l *Liar) Leeway(b *wire.Block) time.Duration {
 	l.lead.mu.Lock()
 	leeway := max(limits.Default().Patience-margin-l.lead.prepared*3/2, time.Millisecond) // Commits take half as long again.

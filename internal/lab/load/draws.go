@@ -8,8 +8,8 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// inTime is how long before the outcomes of a window a race must begin, to count as lying within it. It allows two seconds for a claim
-// to pass four lying seats and become due, and one for the draw.
+// inTime is how long before a window's outcomes a race must begin, to count as lying within that window. It allows two
+// seconds for a claim to get past four lying seats and become due, and one second for the draw.
 const inTime = 3 * time.Second
 
 // A draw is a race under a roster with draws, as this part's claimants have seen it.

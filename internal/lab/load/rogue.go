@@ -114,8 +114,8 @@ func (r *rogue) sendAndDie(from transport.Dialer, shard, seat int, m *wire.Submi
 	}
 }
 
-// garble spoils a good record and sends it to every operator. A claim that still parses is sealed, so that its fault shows only
-// once it has been ordered and opened. Of any other claim, it is the envelope that is spoilt.
+// garble spoils a good record and sends it to every operator. A spoilt claim that still parses is sealed, so that its
+// fault shows only once it has been ordered and opened. If it no longer parses, the envelope is spoilt instead.
 func (r *rogue) garble(rec *record.Record) {
 	raw := spoil(rec, r.dialer.Registry, rand.IntN(spoilings))
 	m := &wire.Submit{Updates: [][]byte{raw}}

@@ -1,5 +1,6 @@
-// Package misdeal is a claimant that cheats. Every operator finds its own share of such a claimant's envelope good, but the shares do not fit
-// together. The envelope is void, and it costs the operators a round of proofs to find that out.
+// Package misdeal plays a claimant that cheats. Every operator finds its own share of such a claimant's envelope good,
+// but the shares do not fit together. The envelope is void, and it costs the operators a round of proofs to find that
+// out.
 package misdeal
 
 import (

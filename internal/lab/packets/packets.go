@@ -96,8 +96,8 @@ type worker struct {
 // burst bounds the packets read in a row, so that a flood cannot hold up those that are due.
 const burst = 256
 
-// run looks at its queue once a tick. To be woken for each packet would cost both the sender and the worker more than the
-// packet does.
+// run polls its queue once a tick. Waking the worker for each packet would cost both the sender and the worker more
+// than the packet does.
 func (w *worker) run(epoch time.Time) {
 	clock := func() time.Duration { return time.Since(epoch) }
 	buffer := make([]byte, maxFrame)

@@ -11,8 +11,8 @@ const (
 	recoverySeconds = 10
 	// The operations of the last overtakenSeconds before an attack may still be under way when it begins.
 	overtakenSeconds = 3
-	// sameWait is the factor within which two waits count as the same. One that grew steadily would treble from the first third of
-	// an attack to the last.
+	// sameWait is the factor within which two waits count as the same. A wait that grew steadily would treble from the
+	// first third of an attack to the last.
 	sameWait = 1.5
 )
 

@@ -27,8 +27,8 @@ func state(conn net.Conn, from Host) (net.Conn, error) {
 	return conn, err
 }
 
-// A statingConn sends its address with its first write. A packet of its own, and that packet's acknowledgement, would be a cost
-// that no real client has.
+// A statingConn sends its address together with its first write. Sending it in a packet of its own would add a packet
+// and an acknowledgement that no real client has.
 type statingConn struct {
 	net.Conn
 	addr  []byte

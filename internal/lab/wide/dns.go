@@ -196,8 +196,8 @@ type secondary struct {
 	tokens map[string]string
 }
 
-// transfer asks for what is new, and records it as a stale answer for each name that has changed. An includer has another
-// name's token, so only the audit compares that.
+// transfer asks the zone's primary for what is new, and records it as a stale answer for each name that has changed. A
+// name that includes another shows that other name's token, so it is left to the audit to compare.
 func (l *load) transfer() bool {
 	began := l.rec.Now()
 	records, err := fetchTransfer(l.primary.addr(), l.secondary.serial)

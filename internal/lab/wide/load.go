@@ -455,7 +455,8 @@ func (l *load) abandon(names map[string]uint64) {
 	}
 }
 
-// hotName returns one of the names that everyone is busy with. One that a liar has claimed, or that has grown old, makes way for another.
+// hotName returns one of the names that all the owners compete for. A name that a liar has claimed, or that has grown
+// old, is replaced by a new one.
 func (l *load) hotName() (string, *record.Record) {
 	usable := func(r *record.Record) bool { return l.owners.CanFollow(r) && r.Version <= 300 }
 	return l.names.Hot(intN(hotNames), usable, func() string { return fmt.Sprint(hotPrefix, l.serial.Add(1), record.Suffix) })

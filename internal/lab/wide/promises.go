@@ -175,7 +175,8 @@ var titles = map[promise]string{
 
 func (p promise) String() string { return fmt.Sprintf("P%d", int(p)) }
 
-// hurried are the promises whose checks allow only seconds. A machine that is short of processors breaks them with no fault in the registry.
+// hurried lists the promises whose checks allow only seconds. On a machine that is short of processors they can fail
+// with no fault in the registry.
 var hurried = []promise{
 	staleReadsInOutages, racesEnd, callsEndInTime, lookupsPassBadMirrors, writesPassBadRelays, badLeadersCostSeconds,
 	updatesNeedNoLeader, recoveryUnderLoad, statusShowsTheLive, promptServfail, floodsStarveNobody, restartsHoldNothingUp, lateLeadersGainLittle,

@@ -27,8 +27,8 @@ func (l *Load) secretName() string {
 	return l.names.Use(users.SecretName())
 }
 
-// hotName returns one of the names that everyone is busy with, and its newest known record. A name that a liar has
-// claimed makes way for a new one.
+// hotName returns one of the names that all the owners compete for, and its newest known record. A name that a liar has
+// claimed is replaced by a new one.
 func (l *Load) hotName(i int) (string, *record.Record) {
 	return l.names.Hot(i, l.owners.CanFollow, func() string { return fmt.Sprintf("%s-hot-%d.ark", l.prefix, l.unique()) })
 }

@@ -25,8 +25,9 @@ func (l *Load) demand(ok bool, since time.Duration, what string, why any) bool {
 	return ok
 }
 
-// WriteSteadily has each client claim a name and change it, again and again, until stop is called. Each write is a single call
-// with no rival, so one that is not saved is recorded as a lack of progress. So is an honest operator that awaits a vouch.
+// WriteSteadily has each client claim a name and change it, again and again, until stop is called. Each write is a
+// single call with no rival, so one that is not saved is recorded as a lack of progress. An honest operator that waits
+// to be vouched for is recorded in the same way.
 func (l *Load) WriteSteadily(ctx context.Context) (stop func()) {
 	running, cancel := context.WithCancel(ctx)
 	var writers sync.WaitGroup
