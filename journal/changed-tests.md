@@ -1450,6 +1450,11 @@ Otherwise a stale history passes only if it lacks a write that no client has see
 | f5d33cf9: a false survey has bare bundles, and comes both first and last | Stricter |
 | 0890fa46: a fixture's `prefs.js` has a comment, where it was empty | It follows the rule. An uninstall now removes that file if it would be empty, even if it was empty before. Nothing is lost by that |
 | The tests that read documents follow the pages that were split or moved | As strict |
+| 936ea304: `TestUpgrade` waits for the end of each gateway that it kills | As strict. The kills come at the same times |
+| f16cf67a: the soak checker does not count the repeat of a saved record as its sending | Right. A repeat could make a thief's record pass for one that its owner had sent. Read, and not run, like the next three |
+| It times a write as that returns | As strict. The limit is the same, and only the checker's own waits are left out |
+| It allows a `Lookup` 10 s, in place of 5, at the one client in four that lacks `Config.Reveal` | **Weaker**, as the changelog's promise is. That covers such a client's lookups of claimed names too, which P38 now says. The other clients keep 5 s |
+| Its last check first makes the liars behave, and lists the names of one key | Weaker than the draft that it came from, which kept the liars and listed three keys. So its last reading shows that nothing was lost, and not that it can be read beside liars. Its lookups during the run do show that |
 
 ### The tests of 95d457b7 that guarded safety
 
