@@ -77,6 +77,7 @@ A fault counts once, however many machines it hits. Saved writes include the rep
 | | `shards`, 7110 | 152,009 | 122,613 | 5 power cuts, 4 wipes, a restore, 4 kills and pauses, a full and a slow disk, 3 amendments, a rescue | passes |
 | | `rescues`, 7113 | 59,607 | 45,223 | 4 power cuts, 3 wipes, 2 partitions, 3 rescues | passes; 37,698 billed once |
 | | as the hour turns, 7115 | 19,274 | 7,990 | a power cut, a wipe, a rescue | passes; 9,612 billed once |
+| ccecfada | `draws`, 7120 | 57,310 | 20,960 | 4 power cuts, 2 wipes, a restore, a rescue | two false alarms; 35,014 billed once |
 
 ### What failed, and why
 
@@ -93,6 +94,8 @@ So this is the known issue [determined-liars](bugs/determined-liars.md), which [
 With it, all 3,898 writes whose certificates were handed in were kept. Six names that readers had seen, and whose owners had no certificate yet, were missing for a time or for good, and 76 claims were on no bill.
 A first try lost more, because the harness had left out the certificates that come by way of a checkpoint.
 
+**In `draws`, two runs of `ark claim` were called late**, at 51 and 75 s. [The manual](../docs/launch.md) gives a claim three minutes more in a draw, and the checker now does too, in that plan alone. Beside liars who feign an absence, claims waited 30 s after the rescue.
+
 **Two claims returned 3.1 s after their deadlines**, in a first run that a bug of the harness then ended. They were timed after the checker's own locks, with 20,000 calls waiting, which is the likely cause. A write is now timed as it returns, against the same limit, and none has been late since.
 
 ### What a power cut costs
@@ -105,5 +108,5 @@ A rescue of 244,000 names took under a minute from the first halt, with one mach
 - **Speed.** The cores were full, so the only limits are a call's deadline and the minute for each step after a fault. With world-wide delays it carried hundreds of writes a second, and thousands only without.
 - **Determined liars at the full rate, or with their mob.** Their lanes were 4 to 10% of the default, and they had no other addresses and no control of the clients' network.
 - **Which operator signed what, and when.** P2, and that a restored operator casts no early vote, show only by their effects. Certificates are verified by the client library, while arkcheck has a verifier of its own.
-- Draws, changes of key, wrong clocks, upgrades, bases, daily budgets, EPP, dynamic updates, zone transfers, bulk jobs, the page, the proxy, JavaScript and Python.
+- Who wins a draw, changes of key, wrong clocks, upgrades, bases, daily budgets, EPP, dynamic updates, zone transfers, bulk jobs, the page, the proxy, JavaScript and Python.
 - Torn sectors, a disk that lies about a sync, file systems other than ext4, and a run of hours.

@@ -23,6 +23,7 @@ const ample = 1 << 30 // an allowance that no run uses up
 
 var (
 	billing = flag.Bool("bills", false, "ration claims, add a sponsor, and hold the statements against the ledger; needs -relays 0")
+	draws   = flag.Int("draws", 0, "with -bills, settle claims by draws of so many checkpoints")
 
 	sponsorKey, sponsorOwner = record.GenerateKey(), record.GenerateKey()
 	sponsorSeats             []int

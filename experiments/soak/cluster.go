@@ -156,6 +156,9 @@ func found() {
 		rules.ClaimsPerDay, rules.ClaimsBurst = ample, ample
 		listSponsors()
 	}
+	if *draws > 0 {
+		rules.DrawCheckpoints, rules.DrawUntil = *draws, time.Now().AddDate(1, 0, 0).Unix()
+	}
 	genesis.Roster = get(roster.NewWithRules("soak", rules, list))
 	must(os.WriteFile(path("genesis.json"), get(json.Marshal(genesis)), 0o644))
 }

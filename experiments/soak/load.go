@@ -236,7 +236,7 @@ func write(kind, name string, limit time.Duration, do func(context.Context) (*cl
 		fate = "lost"
 		count("P22 lost")
 		shown(kind+" lost", lost.Certified.Record)
-		if v := lost.Certified.Record.Version; kind == "claim" && v < c.floor {
+		if v := lost.Certified.Record.Version; kind == "claim" && v < c.floor && !(*draws > 0 && lost.Certified.Record.Tenure.IsZero()) { // A draw shows its winner.
 			violation("P26 old winner", "%s: lost to version %d, and %d had been shown", name, v, c.floor)
 		}
 	case isRefused:
