@@ -44,9 +44,12 @@ const (
 )
 
 // shuns reports whether a bundle that has just come is not to be waited for. A backup with a price costs allowance.
+//
+// A queue that this seat's own bundles meet excuses no lane that is in debt. The seat nearest to the liars carries their clients, so it
+// is the first to have a queue, and the one whose clients are lured. See journal/the-busiest-seat.md.
 func (ac *Controller) shuns(b *lanes.Bundle) bool {
 	l := &ac.letdowns[b.Class()]
-	return l.owed[b.Seat] > 0 && l.wasted <= 0 && !b.Priced && ac.parts.Lanes.Queue() <= ac.world.QueueAim
+	return l.owed[b.Seat] > 0 && l.wasted <= 0 && !b.Priced
 }
 
 // isShunned reports whether shuns held for a bundle when it came.

@@ -62,3 +62,29 @@ func TestAMobThatFramesALaneMakesASeatBundleLittleInVain(t *testing.T) {
 		t.Errorf("the seat bundled %d writes, of which %d were needed", r.Counters.Bundled, needed)
 	}
 }
+
+// The honest seat nearest to the liars is the busiest, so its own bundles are the first to meet a queue.
+func TestALaneInDebtIsNotWaitedForWhileTheSeatsOwnBundlesAreLate(t *testing.T) {
+	for name, receiptsCome := range map[string]bool{"they have met a queue": true, "they are overdue": false} {
+		r := newRig(t)
+		r.controller.allowWaste(0, 1<<30)
+		r.hedge(5, false)
+		for range 2 {
+			r.submit(new(client), r.sealer.Seal(r.Claim("example")))
+			for range 8 {
+				r.bundled()
+			}
+			for _, s := range r.controller.sent {
+				if receiptsCome {
+					r.receiptsFor(s.bundle.Bundle)
+				}
+			}
+		}
+		if r.bundled(); max(r.lanes.Queue(), r.controller.overdue[0]) <= r.QueueAim {
+			t.Fatalf("%s: the seat's bundles are not late", name)
+		}
+		if !r.hedge(5, false) {
+			t.Errorf("%s: the seat waited for a lane in debt", name)
+		}
+	}
+}

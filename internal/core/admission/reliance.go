@@ -115,19 +115,20 @@ func (ac *Controller) reliable(it *item) bool {
 	w, b := ac.world, it.via.Bundle
 	wait := ac.backupAfter(b.Class())
 	own := b.Seat == w.Self && !it.viaATwin()
-	switch awaited := len(it.tickets) > 0 && !own; {
+	awaited := len(it.tickets) > 0 && !own
+	switch shunned := awaited && ac.isShunned(b); {
 	case own && ac.mayLackItsPrev(it) && !ac.mayBeQueued(b) && !b.Due.Has(it.via.Index):
 		return b.Receipted == 0 || w.Now < b.Receipted+wait
 	case b.Due.Has(it.via.Index) || own && !it.repair && !it.changesRoster():
 		return true
-	case ac.mayBeQueued(b): // A second bundle would meet the same queue, and add to it.
+	case ac.mayBeQueued(b) && !shunned: // A second bundle would meet the same queue, and add to it.
 		return true
 	case !own && ac.holdsUpEpoch(it): // Nine operators owe the same repair, and nearly always the log is about to take the update.
 		return b.Assured.Has(it.via.Index) && (b.ReceiptDecided == 0 || w.Now < b.ReceiptDecided+wait)
-	case awaited && ac.awaitsReceipts(b) && !ac.isShunned(b):
+	case awaited && ac.awaitsReceipts(b) && !shunned:
 		return true
 	case awaited && it.update != nil && !ac.closing():
-		return b.Assured.Has(it.via.Index) && !ac.isShunned(b) && (b.Receipted == 0 || w.Now < b.Receipted+wait)
+		return b.Assured.Has(it.via.Index) && !shunned && (b.Receipted == 0 || w.Now < b.Receipted+wait)
 	case b.Assured.Has(it.via.Index): // A leader that keeps those receipts back for longer is deposed, unless liars faked them.
 		wait += w.Patience
 	case awaited: // A second bundle with a price would cost this seat its allowance.
