@@ -6,6 +6,7 @@
 //	silence.go  helping with nothing but the gang's own bundles
 //	lanes.go    what the gang bundles, and who gets it
 //	feeds.go    misleading the honest seats' feeds and brakes
+//	copies.go   filling the honest seats' links with copies
 //	log.go      leading badly, and burdening the log
 //	dally.go    leading as slowly as the rules allow
 //	steal.go    reading claims before their time, and entering races

@@ -1,0 +1,20 @@
+package gang
+
+import (
+	"time"
+
+	"github.com/ark-registry/ark/internal/lab/liar"
+	"github.com/ark-registry/ark/internal/net/wire"
+)
+
+// beg asks every honest operator for a copy of every honest bundle of claims. A holder cannot tell the member from an operator that
+// liars shun, so it spends HelpBytes of its link on each.
+func beg(p *player) {
+	p.Learn(liar.Trick{In: func(c *liar.Conn, m wire.Message) wire.Message {
+		if b, ok := m.(*wire.Bundle); ok && len(b.Envelopes) > 0 && c.Among(p.Honest()) {
+			p.lies.Add(1)
+			time.AfterFunc(core.FetchAfter, func() { p.Tell(p.Honest().Without(b.Seat), &wire.WantBundle{Key: b.Key()}) })
+		}
+		return m
+	}})
+}
