@@ -189,6 +189,7 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [the-whole-target](the-whole-target.md) | 40 million names, the landrush, liars and a wiped operator in one run; claims against shards, and lookups against mirrors |
 | [many-shards](many-shards.md) | one command for all of a machine's shards, warrants that renew themselves, and lookups that were refused for lack of cores |
 | [where-the-time-goes](where-the-time-goes.md) | the main job at full size: each phase of a claim beside its limit, and what the machines did meanwhile |
+| [the-busiest-seat](the-busiest-seat.md) | why the honest seats nearest to the liars make the tail, what a floor under the brake gains, and the worst mix of lies |
 | [against-the-previous-release](against-the-previous-release.md) | protocol 4 and the previous release, timed in turn on three workloads, and CometBFT beside them |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | the fixes since 691265f4, timed in turn with that release |
 | [revisions](revisions.md) | how a change of the executor begins for all operators at once |
