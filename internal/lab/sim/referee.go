@@ -179,6 +179,10 @@ func (r *referee) overhear(from *machine, message wire.Message) {
 		}
 	case *wire.Leave:
 		r.judgeLeave(from, m)
+	case *wire.Blocks: // The decision may hold a commit of the sender's that no batch has brought to anybody.
+		if m.Decision != nil && r.decided[place{from.shard, m.Decision.Members[0].Header.Epoch, m.Decision.Number}].IsZero() {
+			r.countUnsent(from)
+		}
 	case *wire.Shares:
 		r.expose(from, m)
 		r.judgeGate(from, m)
