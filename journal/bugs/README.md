@@ -224,6 +224,7 @@ These are in the order of their names.
 | [no-alert-for-an-empty-mirror](no-alert-for-an-empty-mirror.md) | No alert fired for a mirror that never stored a checkpoint |
 | [no-read-between-keys](no-read-between-keys.md) | Even stale reads were refused in an outage that began just after a change of key |
 | [no-recovery-on-few-cores](no-recovery-on-few-cores.md) | Operators that are short of processors may not recover from an outage while the load lasts |
+| [old-block-passed-on](old-block-passed-on.md) | A lying leader could make honest operators hang up on each other |
 | [old-draft-called-saved](old-draft-called-saved.md) | `ark submit` called an agent's drafted claim saved on the strength of an old one |
 | [old-job-skips-a-row-corrected-back](old-job-skips-a-row-corrected-back.md) | In a job that release 691265f4 began, a row that was corrected back was called saved, and not written |
 | [old-job-stays-retired](old-job-stays-retired.md) | After a rescue, a job that 691265f4 had finished exited with 9 for good |

@@ -86,6 +86,30 @@ func TestAPeerThatPreparedARivalFirstIsShownTheOtherBlock(t *testing.T) {
 	}
 }
 
+// The block and the prepare would not verify together, so the peer would hang up on this operator.
+func TestABlockOfAnEarlierViewIsNotPassedOnWithTheNewLeadersPrepare(t *testing.T) {
+	r := settled(t)
+	old := r.block(0, nil, 1)
+	r.prepares(old, true)
+	r.log.NewView(r.Quorum(cert.Entry{Kind: cert.KindComplaint}))
+	r.log.Vote(r.Vote(1, cert.Entry{Kind: cert.KindPrepare, Number: 1, Round: 1, Digest: old.Digest()}))
+	if r.log.Vote(r.Vote(5, entry(cert.KindPrepare, r.block(1, nil, 2)))); len(r.passedTo(5)) > 0 {
+		t.Error("the old block was shown as a rival")
+	}
+}
+
+// The two blocks lie on one chain, so showing both would convict the leader in no peer's eyes.
+func TestAPrepareThatNamesABlockOfAnotherHeightGivesWay(t *testing.T) {
+	r := settled(t)
+	first := r.block(0, nil, 1)
+	second := r.block(0, first, 1)
+	r.prepares(first, true)
+	r.log.Vote(r.Vote(0, cert.Entry{Kind: cert.KindPrepare, Number: 2, Digest: first.Digest()}))
+	if r.log.Passed(5, r.signed(second, 1)); !r.said(entry(cert.KindPrepare, second)) {
+		t.Error("the operator is stranded")
+	}
+}
+
 func TestBlocksOfTwoLivesAreShownToAll(t *testing.T) {
 	r := settled(t)
 	own, rival := r.block(0, nil, 1), r.block(0, nil, 2)

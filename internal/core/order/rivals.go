@@ -23,9 +23,10 @@ type rivals struct {
 	convicted bool
 }
 
-// isVouched reports whether the leader has signed a block of this view.
+// isVouched reports whether the leader has signed a block of this view. A lying leader's prepare can name a block of an
+// earlier view. That pair does not verify, so a peer would hang up on whoever passed it on.
 func (l *Log) isVouched(b *wire.Block) bool {
-	return b != nil && l.vouched[b.Height].Digest == b.Digest()
+	return b != nil && b.View == l.number && l.vouched[b.Height].Digest == b.Digest()
 }
 
 // noteVouched records the leader's prepare for a height. A second one that differs is evidence against the leader.
@@ -57,7 +58,7 @@ func (l *Log) showRival(peer int, prepare cert.Entry) {
 
 // rivalOf returns another signed block at the height of a prepare, or nil.
 func (l *Log) rivalOf(prepare cert.Entry) *wire.Passed {
-	if own := l.blocks[l.vouched[prepare.Number].Digest]; l.isVouched(own) && own.Digest() != prepare.Digest {
+	if own := l.blocks[l.vouched[prepare.Number].Digest]; l.isVouched(own) && own.Height == prepare.Number && own.Digest() != prepare.Digest {
 		return l.passed(own)
 	}
 	return nil
