@@ -33,7 +33,7 @@ The patches are in [experiments/busiest-seat](../experiments/busiest-seat). The 
 | `cap-only-when-late` | The cap at 5/4 of the fifth busiest lane holds the busiest honest seat down whenever liars stay below it. So apply it only while claims are late | Alone 1.37 to 1.41 s in three runs, and with the kept change 1.35 to 1.62 s. So it adds nothing, and it gives liars 8 claims for 5 where the honest seats are evenly busy. At full size one run beat the old code, with a median of 2.8 s against 4.8, and one lost, with 12 s against 5.7 |
 | `seven-have-stored` | A bundle that seven have stored pays no fare, so two slow peers cannot hold it up | With both of those, 1.33 and 1.34 s. At full size the median was 5.2 s. Liars would need only three honest operators to charge for each bundle |
 | `crowded-out` | A holder whose own bundles wait in its feeds serves no lane faster than its own, but at least at half the rate | With real packets at a scale of 0.12, on links of 12, 10 and 8.5 MB/s, the claims' p99 was 3.3, 16 and 29 s, against 4.3, 13 and 29 s. Each ran once. `TestRushKeepsTheQueueOnAFullLinkShort` fails, with 163 ms for 160. The hosts spoilt its three runs at full size |
-| `brake-floor` | The brake leaves a lane a sixth of its rate, and not 1/128 | No gain: see below |
+| `brake-floor` | The brake leaves a lane a sixth of its rate, and not 1/128 | `TestRushBesideAStarvedOperatorThatLiarsShun` saves 12,520 claims a second, against 9,813 without it, and demands 15,000. That is one seed. Real processes gained nothing, as the next table shows |
 
 The brake was tried on [four seats](../cmd/arklab/README.md#an-operator-with-its-real-work), with `--scale 0.4 --lanes 2.67 --pin 1 --porters` and phases of 3, 10 and 15 s. One core cannot carry that attack. Two runs shared a machine of 32 cores.
 

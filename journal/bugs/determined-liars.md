@@ -22,7 +22,7 @@ Those figures are of 95d457b7. [One schedule of hedges and a fair queue](../one-
 
 **[A backlog now waits at the desks](../a-backlog-waits.md)**, so that cause is gone. Where an honest operator lacks cores, the registry carries less than the landrush, and the backlog grows until it is refused.
 
-**[Copies crowd out the honest seats nearest to the liars](../the-busiest-seat.md)** on links of half the guide's speed. A floor under the brake gained nothing.
+**[Copies crowd out the honest seats nearest to the liars](../the-busiest-seat.md)** on links of half the guide's speed. A floor under the brake gained nothing with real processes, and too little in the simulator.
 
 **The test.** `TestRushBesideLiarsWhoFillTheSharedRate` is expected to fail. It shows only the full road: beside a mob as large as the landrush, 57% of the honest claims have no answer.
 No queue can pass it. Its 13 honest clients each ask for nearly four times what one of the mob's 64 addresses does, and the simulator has no front to fine the mob for its forgeries.
