@@ -10,7 +10,8 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// Watch sends a client the outcome of a slot, once it has one. A watch that finds no place is dropped.
+// Watch sends a client the outcome of a slot, once it has one. The request is dropped if the client's source already
+// has its share of the watches.
 func (ac *Controller) Watch(c Client, slot record.Slot) {
 	if slot.Version == 0 {
 		return
@@ -46,14 +47,16 @@ func (ac *Controller) awaitUpdate(t *ticket, update *record.Record) {
 	ac.ask(t, r)
 }
 
-// awaitClaim is for a ticket whose write the executor has taken. Only the first for an envelope has paid for its outcome, with room in a lane.
+// awaitClaim has a ticket wait for the certificate of a slot, once the executor has opened its envelope. Only the first
+// ticket for an envelope counts as paid for, since only that one has used room in a lane.
 func (ac *Controller) awaitClaim(t *ticket, slot record.Slot) {
 	if t.request == nil && t.item.envelope != nil {
 		ac.ask(t, notifier.Request{Slot: slot, Kind: notifier.Claim, Write: t.item.digest, Paid: !t.isCopy})
 	}
 }
 
-// Hear takes the news of the executor and of the marks. The notifier must know a block's winners and losers before it is asked about them.
+// Hear collects what the executor and the fast path have produced since the last turn, and passes it to the notifier.
+// The order matters: the notifier must know a block's winners and losers before it is asked about them.
 func (ac *Controller) Hear() {
 	ex := ac.parts.Executor
 	for _, l := range world.Take(&ex.Listed) {
@@ -74,10 +77,11 @@ func (ac *Controller) Hear() {
 	}
 }
 
-// Land takes the slots of a checkpoint that has reached the ledger.
+// Land tells the notifier that these slots are now in the ledger, so that it answers the clients who wait for them.
 func (ac *Controller) Land(slots []record.Slot) { ac.notifier.Land(slots) }
 
-// Survey answers all whose outcome is in the ledger, however it came there.
+// Survey asks the notifier again about every open ticket. An outcome may have reached the ledger without this operator
+// executing it, as after a catch-up.
 func (ac *Controller) Survey() {
 	for t := range ac.tickets.all() {
 		if t.request != nil {
@@ -86,14 +90,14 @@ func (ac *Controller) Survey() {
 	}
 }
 
-// getsANotice reports whether a ticket is only to be told that there is an outcome: see Hedging. In a backlog most are, so no certificate is
-// put together for them, and no proof is read.
+// getsANotice reports whether a ticket's client is only to be told that there is an outcome, and not sent the
+// certificate: see Hedging. In a backlog that is true of most tickets, so it saves much work.
 func (t *ticket) getsANotice() bool {
 	_, isHedge := t.client.(Hedging)
 	return isHedge && (t.item == nil || !t.item.bundled)
 }
 
-// reply sends what the notifier has worked out.
+// reply sends clients the outcomes that the notifier has worked out.
 func (ac *Controller) reply(replies []notifier.Reply) {
 	for some := range slices.Chunk(replies, warmedAtOnce) {
 		warmReplies(some)

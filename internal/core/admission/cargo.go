@@ -11,19 +11,21 @@ import (
 
 // A cargo is what the controller knows of the writes in one bundle.
 //
-// A client may bring any write that a peer has bundled, but few do, and an item for each would take a quarter of the core's time. So a write
-// that only one bundle has, and that nobody has asked about, is merely glimpsed: the cargo has all that is needed to make its item later.
+// A client may bring any write that a peer has bundled, so the controller must be able to find each. But few clients
+// do, and making an item for every write would take a quarter of the core's time. So a write that only one bundle has,
+// and that nobody has asked about, is merely "glimpsed": it gets a cell in the index of glimpses, and its item is made
+// from the cargo if that is ever needed.
 type cargo struct {
 	*lanes.Bundle
-	prompt   bool // when it came
-	berth    int  // among the glimpses
+	prompt   bool // the bundle's Prompt, as it was on arrival
+	berth    int  // the cargo's number in the index of glimpses
 	glimpsed wire.Selection
 	entered  wire.Selection
 	slots    []record.Slot // of the glimpsed writes that are settled; nil until one is
 
-	// These are for letdowns.go.
+	// These say how the bundle's lane has served this seat's clients: see letdowns.go.
 	expected        wire.Selection // the writes that clients have brought to this seat too
-	copied          wire.Selection // those that another bundle had when it came
+	copied          wire.Selection // the writes that another bundle already had when this one came
 	shunned, judged bool
 
 	rest
@@ -40,7 +42,7 @@ func (ac *Controller) find(digest record.Digest) *item {
 	return nil
 }
 
-// unpack makes the item of a glimpsed write.
+// unpack makes a full item for a write that so far was only glimpsed: see cargo.
 func (ac *Controller) unpack(c *cargo, i int) *item {
 	at := lanes.Item{Bundle: c.Bundle, Index: i}
 	it := &item{digest: at.Digest(), bundles: 1, entered: c.entered.Has(i), carriers: []lanes.Item{at}}
@@ -58,7 +60,7 @@ func (ac *Controller) unpack(c *cargo, i int) *item {
 	return it
 }
 
-// glimpsedIn returns the cargo of a write that is glimpsed there, or nil.
+// glimpsedIn returns the cargo of a bundle's write if that write has no item of its own yet, and otherwise nil.
 func (ac *Controller) glimpsedIn(at lanes.Item) *cargo {
 	if c := ac.cargoes[at.Bundle]; c != nil && c.glimpsed.Has(at.Index) {
 		return c
@@ -85,7 +87,7 @@ func (ac *Controller) Arrived(b *lanes.Bundle) {
 		if it.bundles > 0 {
 			c.copied.Add(i)
 		}
-		// Only the first bundle is relied on, or liars could take turns to put the item off.
+		// Liars could take turns to bundle the write and never get it through. So only the first bundle is relied on.
 		if it.bundles++; b.Prompt && it.bundles == 1 && it.via.Bundle == nil {
 			ac.wake(it)
 			it.via = lanes.Item{Bundle: b, Index: i}
@@ -97,7 +99,8 @@ func (ac *Controller) Arrived(b *lanes.Bundle) {
 // Dropped notes that the log is done with a bundle. If this seat bundled a client's write there in vain, the write will be refused.
 func (ac *Controller) Dropped(b *lanes.Bundle) { ac.dropped = append(ac.dropped, ac.cargoes[b]) }
 
-// forgottenAtOnce is the number of writes after which a turn forgets no more bundles. One checkpoint can be done with hundreds of thousands.
+// forgottenAtOnce bounds the writes that one turn of the loop forgets. One checkpoint can release hundreds of
+// thousands, and votes would wait while those were all deleted.
 const forgottenAtOnce = 2048
 
 func (ac *Controller) forgetDropped() {
@@ -138,9 +141,9 @@ func (ac *Controller) drop(it *item, b *lanes.Bundle) {
 	ac.discard(it)
 }
 
-// Verdicts takes what the executor has made of some writes.
+// Verdicts takes the executor's verdicts on some writes, and answers or refuses the clients who wait for them.
 func (ac *Controller) Verdicts(all []executor.Verdict) {
-	var c *cargo // of the last, which is nearly always that of the next
+	var c *cargo // the last verdict's cargo, which is nearly always the next one's too
 	for some := range slices.Chunk(all, warmedAtOnce) {
 		known := make([]*executor.Verdict, 0, warmedAtOnce)
 		for i := range some {
@@ -166,10 +169,10 @@ func (ac *Controller) Verdicts(all []executor.Verdict) {
 	}
 }
 
-// Verdict is Verdicts for one.
+// Verdict is Verdicts for a single write.
 func (ac *Controller) Verdict(v executor.Verdict) { ac.Verdicts([]executor.Verdict{v}) }
 
-// twinOf returns the item that this seat has bundled somewhere under another key than its identity, or nil.
+// twinOf returns the twin that this seat has put at a place in a bundle, or nil. keyOf says what a twin is.
 func (ac *Controller) twinOf(at lanes.Item) *item {
 	if len(ac.twins) == 0 {
 		return nil

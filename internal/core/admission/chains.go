@@ -10,7 +10,8 @@ import (
 // the log, which may stand still. So if a client's update has had no outcome from this seat's own bundle, the seat bundles the version before it
 // too. That costs the lane a fixed multiple of what the client has brought. See journal/bugs/next-version-in-a-standstill.md.
 
-// chainTries is two: one bundle has the version before certified at all the honest, and only in the next can they mark the update first.
+// chainTries is how often a client's update is bundled again for that reason. It takes two bundles: the first gets the
+// version before certified at all honest operators, and only in the second can they mark the update first.
 const chainTries = 2
 
 // mayLackItsPrev reports whether some peers may lack the record that a client's update follows, and the seat has a try left for that.
@@ -20,7 +21,9 @@ func (ac *Controller) mayLackItsPrev(it *item) bool {
 		!ac.decided(record.Slot{Name: r.Slot().Name, Version: r.Version - 1})
 }
 
-// hastenPrev spends one of those tries. At the first, the repair of that record ceases to wait for the log.
+// hastenPrev helps peers that may lack the version before a client's update, and counts one of chainTries. It sends
+// them that version's certificate. The first time, it also has that version bundled at once, without waiting for the
+// log.
 func (ac *Controller) hastenPrev(it *item) {
 	it.chained++
 	ac.showPrev(it.update)
@@ -30,8 +33,9 @@ func (ac *Controller) hastenPrev(it *item) {
 	}
 }
 
-// showPrev sends all peers the certificate of the version before an update. Those that have missed several versions, as in a pause, could not
-// check that one in a bundle. Each certificate costs a peer nine signatures, so they leave no faster than bundles.
+// showPrev sends all peers the certificate of the version before an update. A peer that has missed several versions, as
+// after a pause, could not check that version if it came in a bundle. Each certificate costs a peer nine signatures, so
+// they are sent no more often than bundles.
 func (ac *Controller) showPrev(r *record.Record) {
 	sess := ac.parts.Session
 	c := ac.parts.Marks.Certificate(record.Slot{Name: r.Slot().Name, Version: r.Version - 1})

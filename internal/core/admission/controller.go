@@ -1,11 +1,15 @@
-// Package admission is the side of an operator that faces its clients. It takes or refuses their writes, decides which of them this
-// seat bundles, and tells each client its outcome. All of it serves progress only.
+// Package admission is the side of an operator that faces its clients. It takes or refuses their writes, decides which
+// of them this seat puts into bundles, and tells each client its outcome. A mistake here can delay a write, but cannot
+// make an answer wrong. "Admission" in docs/operator-protocol.md has the rules.
 //
-// tickets.go has the clients, items.go the writes, queueing.go which of those wait for the lane, fair.go in what order, and room.go how many may leave.
-// cargo.go has the bundles that hold them, reliance.go and
-// rest.go how long those are waited for, letdowns.go which are not, and opening.go what the rules of an opening add.
-// answers.go has the notifier work out the outcomes, and sends them.
-// quotas.go divides the seat's allowance among its sponsors, holds.go charges them, and hedges.go keeps seats from paying twice.
+// Three types carry the state. A ticket is one client's wait for an outcome. An item is one write, which several
+// clients and bundles may have brought. A cargo is the writes of one bundle.
+//
+//   - queueing.go, fair.go and room.go say which writes wait for the lane, in what order, and how many may leave.
+//   - reliance.go, rest.go and letdowns.go say how long a peer's bundle is waited for, before this seat bundles the
+//     write too.
+//   - answers.go has the notifier work out the outcomes, and sends them.
+//   - opening.go, quotas.go, holds.go and hedges.go ration claims during a registry's opening, and charge sponsors.
 package admission
 
 import (
@@ -25,7 +29,7 @@ import (
 // A Client is a connection from an owner or a mirror.
 type Client interface {
 	Send(wire.Message)
-	// Source is whom the client counts as, when the room for writes is shared out. It must be comparable.
+	// Source says whose share of the room for writes the client uses. It must be comparable.
 	Source() Source
 }
 
@@ -44,7 +48,8 @@ type Parts struct {
 	Marks    *fastpath.Marks
 }
 
-// A Controller serves one operator's clients. It outlasts the sessions, so a client does not notice the end of an epoch.
+// A Controller serves one operator's clients. It lives on from one session to the next, so a client does not notice the
+// end of an epoch.
 type Controller struct {
 	world *world.World
 	parts *Parts // nil between sessions
@@ -74,7 +79,8 @@ func New(w *world.World) *Controller {
 	return ac
 }
 
-// Begin starts a session. Whatever the admission controller has not answered is bundled again, unless a bundle that the lanes have inherited holds it.
+// Begin starts a session. Every unanswered write is bundled again, unless it is in a bundle that the lanes have kept
+// from the last session.
 func (ac *Controller) Begin(parts *Parts) {
 	for t := range ac.tickets.all() {
 		if t.line != nil || t.held {
@@ -97,7 +103,7 @@ func (ac *Controller) Begin(parts *Parts) {
 			ac.close(t)
 			continue
 		}
-		if old.via.RuledOut() { // A mob leaves tens of thousands, which would take all the room.
+		if old.via.RuledOut() { // It can never be due. A mob leaves tens of thousands of those, which would take all the room.
 			ac.turnAway(t, ac.overload(world.Lapsed, 1))
 			continue
 		}
@@ -108,7 +114,7 @@ func (ac *Controller) Begin(parts *Parts) {
 	ac.Survey()
 }
 
-// End ends a session.
+// End ends a session. Clients' tickets stay open for the next.
 func (ac *Controller) End() {
 	ac.settle()
 	ac.parts = nil
@@ -152,7 +158,7 @@ func (ac *Controller) Submit(c Client, envelopes []*seal.Hashed, updates []*reco
 	}
 }
 
-// decided reports whether a slot needs no more bundling.
+// decided reports whether a slot already has a winner, so that no write for it needs bundling.
 func (ac *Controller) decided(slot record.Slot) bool {
 	if ac.parts == nil {
 		return ac.world.Ledger.Newest(slot.Name).Slot.Version >= slot.Version
@@ -160,7 +166,8 @@ func (ac *Controller) decided(slot record.Slot) bool {
 	return ac.parts.Executor.Settled(slot)
 }
 
-// admit gives a write a place, or refuses it.
+// admit opens a ticket for a client's write. If the client's source has had its share of the places, it refuses the
+// write and returns nil.
 func (ac *Controller) admit(c Client, manner Manner, digest record.Digest, class lanes.Class, cost int) *ticket {
 	source := c.Source()
 	place, taken := ac.placesOf(source, class).take(source, cost, ac.capacity(class, ac.world.Places+ac.world.Backlog))
@@ -171,7 +178,7 @@ func (ac *Controller) admit(c Client, manner Manner, digest record.Digest, class
 	return ac.open(&ticket{client: c, place: place, digest: digest, class: class, Manner: manner, cost: cost, began: ac.world.Now})
 }
 
-// capacity returns the cost that this seat's lane carries in some time.
+// capacity returns how much this seat's lane carries in a span of time, by the writes' cost.
 func (ac *Controller) capacity(class lanes.Class, span time.Duration) int {
 	return world.AmountIn(span, class.Rate(ac.rules()))
 }
@@ -183,7 +190,8 @@ func (ac *Controller) rules() roster.Rules {
 	return ac.parts.Session.Roster.Rules
 }
 
-// overload counts so many writes as refused for a shortage, and returns the reason that their clients are given.
+// overload counts some refused writes in the metrics, by what was lacking, and returns the reason that their clients
+// are given.
 func (ac *Controller) overload(why world.Shortage, writes int) wire.Reason {
 	ac.world.Counters.OverloadsBy[why] += uint64(writes)
 	return wire.Overloaded
@@ -206,8 +214,9 @@ func (ac *Controller) refusal(c Client, digest record.Digest, reason wire.Reason
 	return m
 }
 
-// refuseOldRoster sends the changes of roster first, unless the client has just been told. They can be a hundred times the size of
-// an envelope, and one message may hold a thousand of those.
+// refuseOldRoster refuses an envelope that was sealed for a replaced roster, and first sends the changes of roster so
+// that the client can seal it again. Those can be a hundred times the size of an envelope, and one message may hold a
+// thousand envelopes. So a client that is in told is not sent them again.
 func (ac *Controller) refuseOldRoster(c Client, digest record.Digest, e *seal.Hashed, told map[Client]bool) {
 	if !told[c] {
 		told[c] = true
@@ -216,7 +225,8 @@ func (ac *Controller) refuseOldRoster(c Client, digest record.Digest, e *seal.Ha
 	ac.refuse(c, digest, wire.OldRoster)
 }
 
-// Tick does what is due.
+// Tick does the work of one turn of the loop: it checks, queues and bundles writes, and refuses those that have waited
+// too long.
 func (ac *Controller) Tick() {
 	if ac.parts != nil {
 		ac.settle()

@@ -8,21 +8,24 @@ import (
 	"github.com/ark-registry/ark/seal"
 )
 
-// A fairQueue holds the tickets whose writes wait for one of this seat's lanes, in a line for each source (Goyal, Vin and Cheng, 1996).
+// A fairQueue holds the tickets whose writes wait for one of this seat's lanes, in a line for each source (Goyal, Vin
+// and Cheng, 1996).
 //
-// The source that has had least of the lane goes next. If too much waits, the source that would end up with most loses a ticket.
-// So a source that asks for less than its share overtakes all that ask for more, and is never refused for their sake.
+// The source that has had least of the lane goes next. If too much waits, the source that would end up with most loses
+// a ticket. So a source that asks for less than its share overtakes all that ask for more, and is never refused for
+// their sake.
 //
-// It holds tickets, and not writes, since anyone who has seen a write can bring it too. A write goes when any of its tickets comes up,
-// and only that ticket's source is charged.
+// It holds tickets, and not writes, since anyone who has seen a write can bring it too. A write is bundled when any of
+// its tickets has its turn, and only that ticket's source is charged.
 type fairQueue struct {
-	lines   map[Source]*line // an empty one is kept until the floor has passed it
+	lines   map[Source]*line // an empty line is kept until floor has passed what it has had
 	next    ranking[*line, byTurn]
 	longest ranking[*line, byEnd]
-	cost    int       // of the tickets
-	hurried []*ticket // those that are not patient, oldest first. Some may have left since
+	cost    int       // the total of the waiting tickets
+	hurried []*ticket // the tickets that are not patient, oldest first; some may have left since
 
-	// floor is what a new or idle source counts as having had. It trails the sources that are being served by savings.
+	// floor is how much of the lane a new or idle source counts as having had. It stays below the busy sources by the
+	// constant savings.
 	floor int64
 	swept int // the length of lines when those that the floor had passed were last removed
 }
@@ -32,42 +35,44 @@ type line struct {
 	queue   *fairQueue
 	tickets ranking[*ticket, byOrder]
 	cost    int
-	had     int64 // of the lane
+	had     int64 // the cost that has been bundled in this source's turns
 
-	run int64 // the part of that since it was last empty
+	run int64 // the part of had since the line was last empty
 
-	// turn and order are those of its first ticket. They are kept here, so that ranking the lines reads no ticket.
+	// turn and order rank the line, and derive from its first ticket. They are kept here so that comparing lines reads
+	// no ticket.
 	turn  int64
 	order time.Duration
 
 	inNext, inLongest int
 }
 
-// A spot is where a ticket waits.
+// A spot says where a ticket waits to be bundled.
 type spot struct {
 	line   *line         // nil unless it is in a queue
-	held   bool          // it is among the controller's held instead
+	held   bool          // it is a hedge in Controller.held, and has yet to join a line
 	order  time.Duration // the lowest in the line goes first
 	inLine int
 	rank   int // how many seats are counted on to bundle its write before this one
 }
 
-// savings is how far an idle source may fall behind the busy ones, and so the burst that it can send ahead of them.
-// Without it, each of a mob's many slow addresses would look like a newcomer, and tie with a real one.
+// savings is the burst that an idle source may send ahead of the busy ones. If idle sources saved nothing up, each of a
+// mob's many slow addresses would look like a newcomer, and tie with a real one.
 const savings = 128 * seal.SignatureCost
 
-// handicap puts a line back for each seat that was handed its first write earlier. After a stall five seats hold the same writes, and each
-// should begin with those that it was handed first. It is never more than the line has had in its present run, or a mob of many
-// addresses could hold up a newcomer whose first seats lie.
+// handicap is how far a line is put back for each other seat that was handed its first write earlier. After a stall
+// five seats hold the same writes, and each should begin with those that it was handed first. A line is never put back
+// by more than it has had since it was last empty, or a mob of many addresses could hold up a newcomer whose first
+// seats lie.
 const handicap = savings / 8
 
-// mostSources bounds the memory of a queue. Beyond it every idle source is new again.
+// mostSources bounds the memory of a queue. Beyond it, the queue forgets what idle sources have had.
 const mostSources = 1 << 17
 
 // end returns how much of the lane a line's source will have had once it is empty.
 func (l *line) end() int64 { return l.had + int64(l.cost) }
 
-// endOf is end for a source that may have no line.
+// endOf is line.end for a source that may have no line.
 func (q *fairQueue) endOf(source Source) int64 {
 	switch l := q.lines[source]; {
 	case l == nil:
@@ -95,7 +100,7 @@ func (q *fairQueue) last() *ticket {
 	return tickets[len(tickets)-1]
 }
 
-// push takes a ticket whose order is set.
+// push adds a ticket to its source's line. The caller has set t.order.
 func (q *fairQueue) push(t *ticket) {
 	source := t.client.Source()
 	l := q.lines[source]
@@ -144,7 +149,7 @@ func (l *line) rerank() {
 // sweep forgets the idle sources that no longer need to be remembered.
 func (q *fairQueue) sweep() {
 	switch crowded := len(q.lines) > mostSources+len(q.next); {
-	case q.isEmpty(): // Nobody has been kept waiting by what is forgotten.
+	case q.isEmpty(): // With nobody waiting, forgetting the past is unfair to no one.
 		q.lines, q.swept = nil, 0
 	case crowded || len(q.lines) > 2*q.swept:
 		maps.DeleteFunc(q.lines, func(_ Source, l *line) bool { return l.cost == 0 && (crowded || l.had <= q.floor) })
@@ -152,7 +157,7 @@ func (q *fairQueue) sweep() {
 	}
 }
 
-// A ranking is a heap whose members know their places in it.
+// A ranking is a heap whose members record their own index in it, so that any can be removed without a search.
 type ranking[T any, By interface {
 	before(a, b T) bool
 	place(T) *int

@@ -7,31 +7,34 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// glimpses finds the cargo in which a write is glimpsed: see cargo.
+// glimpses is a hash table from a write's digest to the bundle that has it, for the writes that have no item: see
+// cargo.
 //
-// Every write of every lane passes through it, so it is made to cost one read of memory for each. A write's cell is in a bucket of one
-// cache line, and has no pointer for the collector to follow. Nothing is deleted: a cell is free again once its cargo has gone.
-// A write whose bucket is full is not glimpsed, which costs only an item.
+// Every write of every lane passes through it, so it is built to cost one read of memory for each. A write's cell is in
+// a bucket of one cache line, and has no pointer for the collector to follow. No cell is ever deleted. A cell names its
+// cargo by a number, the berth, and counts as free once that cargo has gone. A write whose bucket is full simply gets
+// an item.
 type glimpses struct {
 	secret  uint64 // odd; without it a mob could choose writes that crowd one bucket
 	buckets []bucket
-	shift   uint     // from a hash to its bucket
-	berths  []*cargo // by number; nil where one has gone
-	eras    []uint16 // how many cargoes have left each
+	shift   uint     // how far a hash is shifted right to give its bucket
+	berths  []*cargo // the cargoes by number; nil where one has gone
+	eras    []uint16 // for each berth, how often it has been reused
 	vacant  []int
-	writes  int // in the cargoes that have berths
+	writes  int // how many writes the cargoes in berths hold
 }
 
 type bucket [8]glimpse
 
-// A glimpse names a write by its cargo's berth and its index there. The zero glimpse has the wrong era, since those begin at 1.
+// A glimpse is one cell of the table. It names a write by its cargo's berth and its index in that cargo, and is valid
+// only while the berth's era is the cell's. Eras begin at 1, so a zero cell is free.
 type glimpse struct {
 	place uint32 // berth<<8 | index
 	era   uint16
-	tag   uint16 // of its hash, which spares most lookups a read of the cargo
+	tag   uint16 // 16 bits of the write's hash, which spare most lookups a read of the cargo
 }
 
-// writesPerBucket is the most on average. One bucket in 250 then overflows.
+// writesPerBucket is the average load at which the table grows. At that load one bucket in 250 overflows.
 const writesPerBucket = 3
 
 func (g *glimpses) hash(digest *record.Digest) uint64 {
@@ -43,7 +46,7 @@ func (g *glimpses) bucketOf(digest *record.Digest) (_ *bucket, tag uint16) {
 	return &g.buckets[hash>>g.shift], uint16(hash >> 16)
 }
 
-// cargoOf returns nil if the cell is free.
+// cargoOf returns the cargo that a cell points to, or nil if the cell is free.
 func (g *glimpses) cargoOf(cell glimpse) *cargo {
 	if berth := cell.place >> 8; g.eras[berth] == cell.era {
 		return g.berths[berth]
@@ -68,7 +71,7 @@ func (g *glimpses) find(digest *record.Digest) (*cargo, int) {
 	return nil, 0
 }
 
-// dock gives a cargo a berth, and makes room for its writes.
+// dock gives a cargo its number in the table, and grows the table if its writes need that.
 func (g *glimpses) dock(c *cargo) {
 	if len(g.vacant) == 0 {
 		g.vacant, g.berths, g.eras = append(g.vacant, len(g.berths)), append(g.berths, nil), append(g.eras, 1)
@@ -98,7 +101,7 @@ func (g *glimpses) grow() {
 	}
 }
 
-// add glimpses a write of a cargo that has a berth, and reports whether there was room.
+// add enters a write of a docked cargo into the table, and reports whether its bucket had room.
 func (g *glimpses) add(c *cargo, index int, digest *record.Digest) bool {
 	b, tag := g.bucketOf(digest)
 	for at, cell := range b {
@@ -111,7 +114,7 @@ func (g *glimpses) add(c *cargo, index int, digest *record.Digest) bool {
 	return false
 }
 
-// undock frees a cargo's berth, and with it all its cells.
+// undock removes a cargo from the table. Raising the berth's era frees all its cells at once.
 func (g *glimpses) undock(c *cargo) {
 	g.berths[c.berth], g.writes, g.vacant = nil, g.writes-c.Len(), append(g.vacant, c.berth)
 	g.eras[c.berth] = max(g.eras[c.berth]+1, 1)

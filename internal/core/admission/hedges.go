@@ -19,7 +19,7 @@ import (
 // never due. If they gave up on that together, each would pay. So each counts its wait from when the client came, which the liar does not
 // choose, and the later ones find the first one's bundle stored by then. See journal/bugs/lured-and-paid-again.md.
 type hedge struct {
-	asked     time.Duration // when the first client brought the claim, or else the first sponsor
+	asked     time.Duration // when the first client brought the claim; the first sponsor resets it
 	sponsored bool
 }
 
@@ -30,7 +30,8 @@ func (it *item) hedged() *hedge {
 	return it.hedge
 }
 
-// noteAsking starts the wait. A sponsor starts it again, since a liar can pose as a client of the public at every seat at once.
+// noteAsking starts the time for which a claim for a draw is left to other seats' bundles. A liar could start that time
+// early at every seat, by posing as a client of the public. So the first sponsor to bring the claim starts it again.
 func (ac *Controller) noteAsking(it *item, t *ticket) {
 	if !ac.drawing(it) {
 		return
@@ -45,8 +46,9 @@ func (it *item) noteCarrier(at lanes.Item) {
 	it.carriers = append(slices.DeleteFunc(it.carriers, sameSeat), at)
 }
 
-// leavesToOthers reports whether a claim for a draw is to wait a little longer for the bundles that have it. However many of those liars
-// send, the wait ends BackupAfter from when the client came, or Patience later if nine have been heard to mark the claim good.
+// leavesToOthers reports whether this seat should hold back a claim for a draw, since another bundle has it and a
+// second one would be paid for too. Liars may send any number of bundles, so the wait ends BackupAfter from when the
+// client came, or Patience later if nine have marked the claim good.
 func (ac *Controller) leavesToOthers(it *item) bool {
 	if !ac.drawing(it) || it.hedge == nil {
 		return false
@@ -68,9 +70,10 @@ func (ac *Controller) leavesToOthers(it *item) bool {
 	return ac.world.Now < it.hedge.asked+wait
 }
 
-// echoes are the outcomes of a draw's claims that another seat has bundled, and has most likely answered. They are four in five of a window's,
-// and if they left at once an update's outcome would wait behind them. They are made before they wait, since the executor soon forgets its
-// certificates, and the ledger's proofs are larger and state no lot.
+// echoes holds back the outcomes of a draw's claims that another seat has bundled, and so has most likely answered.
+// Four in five of a window's outcomes are such repeats, and if they all left at once an update's outcome would wait
+// behind them. Each is built before it waits, since the executor soon forgets its certificates, and a proof from the
+// ledger is larger and does not state the lot.
 type echoes struct {
 	waiting []echo // oldest first
 	pace    world.Pace
@@ -79,17 +82,17 @@ type echoes struct {
 type echo struct {
 	to      Client
 	outcome *wire.Outcome
-	roster  *roster.Roster // under which it was made
+	roster  *roster.Roster // the roster under which the outcome was built
 }
 
-// echoSpeed is how many echoes leave in the time that a small claim takes of a lane. A window's shares have just filled the link, so
-// strangers are down to the least that they may draw of it, and the echoes must fit in that.
+// echoSpeed is how many echoes are sent in the time that one small claim takes of a lane. At the end of a window the
+// shares have just filled the link, so clients get only their least part of it, and the echoes must fit in that.
 const echoSpeed = 4
 
 // echoesAtOnce is how many leave together.
 const echoesAtOnce = 512
 
-// deliver sends a ticket's outcome, or queues it if it is an echo.
+// deliver sends a ticket's outcome, or queues it if another seat has probably sent it already: see echoes.
 func (ac *Controller) deliver(t *ticket, m *wire.Outcome) {
 	if m.Bundled || t.isCopy || t.item == nil || t.item.hedge == nil || t.item.hedge.asked == 0 || len(ac.echoes.waiting) >= executor.MostWaiting/2 {
 		t.client.Send(m)

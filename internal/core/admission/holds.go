@@ -10,11 +10,13 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// An envelope holds its price of one account from when it is bundled. The account is charged when the log charges the
-// seat, and at no other time, so a hedge that a peer has bundled is free. A crash forgets the holds, and no bill
-// rests on them: the executor counts those, by the tags that the seat puts on its envelopes.
+// This file charges sponsors' quotas. When the seat bundles an envelope, it sets its price aside in one account, as a
+// "hold". The account is charged only when the log charges the seat, so a hedge that a peer has bundled is free. A
+// crash forgets the holds, but no bill rests on them: the executor counts the bills, by the tags that the seat puts on
+// its envelopes.
 
-// An unpaidBundle is one of this seat's, with the account that each of its envelopes holds.
+// An unpaidBundle is a bundle of this seat's that the log has yet to charge for, with the account that will pay for
+// each envelope.
 type unpaidBundle struct {
 	*lanes.Bundle
 	payers []*Account
@@ -31,7 +33,8 @@ func (ac *Controller) rationed() bool {
 	return ac.parts != nil && ac.parts.Session.Roster.Rules.Rationed()
 }
 
-// hold sets the price of an item aside as it leaves the queue for a bundle, at the cost of the source whose turn it has had.
+// hold sets an item's price aside as it leaves the queue for a bundle, in the account of the source whose turn it has
+// used.
 func (ac *Controller) hold(it *item, source Source) {
 	if it.update == nil && ac.rationed() {
 		it.payer = ac.quotas.of(source)
@@ -40,7 +43,8 @@ func (ac *Controller) hold(it *item, source Source) {
 	}
 }
 
-// dispatch sends a packing as this seat's next bundle. If that has a price, it is tagged, and holds its payers' quotas.
+// dispatch sends the packed writes as this seat's next bundle. If claims are rationed, each envelope is tagged with its
+// sponsor, and the bundle is remembered until the log has charged for it.
 func (ac *Controller) dispatch(p *packing) *lanes.Bundle {
 	if len(p.envelopes) == 0 || !ac.rationed() {
 		return ac.parts.Lanes.Send(p.envelopes, p.updates, nil)
@@ -59,7 +63,7 @@ func (ac *Controller) awaitPayment(b unpaidBundle) {
 	ac.unpaidBundles = append(ac.unpaidBundles, b)
 }
 
-// carryHolds begins a session with the holds of the bundles that it has inherited.
+// carryHolds rebuilds the holds at the start of a session, from the unpaid bundles that the lanes still have.
 func (ac *Controller) carryHolds() {
 	for _, a := range ac.quotas.accounts {
 		a.Held = 0
@@ -73,8 +77,8 @@ func (ac *Controller) carryHolds() {
 	ac.settle()
 }
 
-// settle brings the accounts up to the last block that the executor has applied. It fills them first, so that no fill
-// cancels a later payment.
+// settle brings the sponsors' accounts up to the last block that the executor has applied. It refills them before it
+// charges them, or a refill could cancel a later payment.
 func (ac *Controller) settle() {
 	if !ac.rationed() {
 		return

@@ -17,35 +17,35 @@ import (
 // writes holds what a controller knows of envelopes and updates during one session.
 type writes struct {
 	items world.Table[record.Digest, *item]
-	twins map[lanes.Item]*item // those that this seat has bundled under another key than their identity: see keyOf
+	twins map[lanes.Item]*item // by their place in this seat's bundle; keyOf says what a twin is
 
 	cargoes  map[*lanes.Bundle]*cargo
 	glimpses glimpses
-	resters  []*cargo // in which writes rest that may not be due
-	dropped  []*cargo // that have yet to be forgotten, oldest first
-	onTrial  []*cargo // see judgeLanes
+	resters  []*cargo // the cargoes with resting writes that may not be due: see rest
+	dropped  []*cargo // the cargoes that the log is done with and that have yet to be forgotten, oldest first
+	onTrial  []*cargo // the peers' bundles that judgeLanes has yet to judge
 
-	unchecked     []*item // clients' updates
+	unchecked     []*item // clients' updates whose signatures have yet to be verified
 	checking      bool
 	queues        [lanes.Classes]fairQueue // clients' writes that are to be bundled
-	sponsorsQueue fairQueue                // but for sponsors' claims
-	held          [lanes.Classes][]*ticket // hedges that have yet to join those, oldest first
-	repairs       []*item                  // this operator's own
-	watched       []*item                  // those that a bundle is relied on to get through
+	sponsorsQueue fairQueue                // sponsors' claims, which wait apart from the public's
+	held          [lanes.Classes][]*ticket // hedges that have yet to join a queue, oldest first
+	repairs       []*item                  // updates that this operator has promised to get into the log
+	watched       []*item                  // the items for which some bundle is being relied on
 	sent          []sent
-	carried       [lanes.Classes]time.Duration // when the newest bundle that nine have stored was sent
-	awaiting      [lanes.Classes]bool          // a later one awaits its receipts
-	overdue       [lanes.Classes]time.Duration // by how much it has taken longer than with no queue
+	carried       [lanes.Classes]time.Duration // when this seat sent the newest of its bundles that nine have stored
+	awaiting      [lanes.Classes]bool          // a later bundle of this seat's still awaits its receipts
+	overdue       [lanes.Classes]time.Duration // how much longer that has waited than it would with no queue
 
 	lags [lanes.Classes]lags
 
 	pace       [lanes.Classes]world.Pace
-	repairPace world.Pace // of the repairs that go before clients' updates although nobody waits for them
+	repairPace world.Pace // limits the repairs that go before clients' updates although nobody waits for them
 	nextReview time.Duration
 
-	packedPrice int // of the claims in the bundle that is being made
+	packedPrice int // the price of the claims in the bundle that is being made
 
-	showing world.Pace // of certificates, to peers
+	showing world.Pace // limits the certificates that showPrev sends
 }
 
 func newWrites(w *world.World) writes {
@@ -62,8 +62,8 @@ type sent struct {
 // An item is an envelope or an update that a client or a bundle has brought.
 type item struct {
 	digest   record.Digest // its key among the controller's items
-	bundles  int           // how many of those that are held have it
-	via      lanes.Item    // the one that is relied on: the first prompt one, or this seat's own
+	bundles  int           // how many of the bundles that this operator holds have it
+	via      lanes.Item    // the bundle that is relied on: the first prompt one, or this seat's own
 	carriers []lanes.Item  // the newest bundle of each seat that has it
 	asked    time.Duration // when a client first brought it, or its repair was first overdue
 
@@ -72,21 +72,21 @@ type item struct {
 	tickets   []*ticket
 	repair    bool
 	ahead     int64    // by how many versions a repair is beyond the executor
-	promised  bool     // a client was let wait for it, and a bundle or an epoch has since failed to get it through
+	promised  bool     // it has waited once and must be bundled again, so it counts as patient
 	chained   uint8    // how often it has been bundled again because peers may lack the record before it
-	listed    bool     // in one of the controller's lists
-	rests     bool     // it is watched, but by way of its cargo
+	listed    bool     // it is in one of the controller's lists or queues
+	rests     bool     // it is watched through its cargo: see rest
 	queued    bool     // it is listed, and each of its tickets is held or waits in a line
-	payer     *Account // since it was last bundled, if claims are rationed
-	hasWaited bool     // a client has, for a bundle that was not shunned
-	bundled   bool     // by this seat
+	payer     *Account // the account that pays for its last bundling, if claims are rationed
+	hasWaited bool     // a client has already waited for one bundle that was not shunned
+	bundled   bool     // this seat has bundled it
 
 	entered  bool // it is due, and waits sealed for a draw
 	settled  bool // the executor has taken it, and its slot has a winner
 	slot     record.Slot
 	hopeless error // why it can never win
 
-	hedge *hedge // only of a claim for a draw
+	hedge *hedge // nil unless it is a claim for a draw
 }
 
 func (it *item) cost() int {
@@ -112,8 +112,8 @@ func (it *item) wanted() bool {
 	return !it.settled && !it.entered && (it.repair || len(it.tickets) > 0)
 }
 
-// viaATwin reports whether the item's bundle has other bytes than its client has brought. A bundle of this seat's from an earlier session may
-// hold a spoilt copy, of which no item tells keyOf.
+// viaATwin reports whether the bundle that is relied on holds other bytes for the item than its client has brought.
+// That happens when a bundle of this seat's from an earlier session holds a spoilt copy, which keyOf cannot know of.
 func (it *item) viaATwin() bool {
 	return it.envelope != nil && !slices.Equal(it.via.Bundle.Envelopes[it.via.Index], it.envelope.Envelope)
 }
@@ -157,7 +157,7 @@ func (ac *Controller) turnAwayAll(it *item, reason wire.Reason) {
 	}
 }
 
-// attach gives a ticket its write, and sees to it that the write gets into the log.
+// attach links a ticket to the item of its write, and sees to it that the write gets into the log.
 func (ac *Controller) attach(t *ticket, digest record.Digest, e *seal.Hashed, update *record.Record) {
 	it := ac.item(digest)
 	ac.wake(it)
@@ -204,8 +204,8 @@ func (ac *Controller) check() {
 	})
 }
 
-// pursue puts an item into the list that it belongs in: it is watched if a bundle has it, and otherwise queued for this seat's
-// next.
+// pursue decides what happens to an item next. It is dropped if nobody needs it, watched if a bundle already has it,
+// and otherwise queued for this seat's next bundle.
 func (ac *Controller) pursue(it *item) {
 	it.listed = true
 	switch {
@@ -223,7 +223,8 @@ func (ac *Controller) pursue(it *item) {
 	}
 }
 
-// Repair has the controller see an update into the log, for as long as that takes.
+// Repair takes an update that this operator has marked first or endorsed, and bundles it again and again until its slot
+// is settled.
 func (ac *Controller) Repair(r fastpath.Repair) {
 	if c := ac.glimpsedIn(r.Item); c != nil && c.slots == nil && c.stage.forRepairs() == (stage{}) {
 		ac.rest(c, r.Item.Index, stage{})
@@ -247,7 +248,8 @@ func (ac *Controller) isIdle(class lanes.Class) bool {
 	return ac.queues[class].isEmpty() && len(ac.repairs) == 0
 }
 
-// bundle sends the next bundle of a class, if the lane is free. Some repairs or sponsors' claims go first, and the rest get whatever the public leaves.
+// bundle sends the seat's next bundle of claims or of updates, if the lane is free. Repairs, or sponsors' claims, get
+// up to half of it first, and then whatever the public leaves.
 func (ac *Controller) bundle(class lanes.Class) {
 	w := ac.world
 	if ac.isIdle(class) || !w.Reached(ac.pace[class].Next(0)) || !ac.parts.Lanes.Free(class) {
@@ -276,7 +278,8 @@ func (ac *Controller) bundle(class lanes.Class) {
 		if it.repair {
 			ac.chargeRepair(it)
 		}
-		// A client's write needs no more looking after, and a mob can leave tens of thousands that never become due.
+		// A client's plain write is not watched once this seat has bundled it. A mob can leave tens of thousands that
+		// never become due.
 		if it.listed = it.repair || it.changesRoster() || ac.mayLackItsPrev(it); it.listed {
 			ac.watched = append(ac.watched, it)
 		}
@@ -290,7 +293,7 @@ func (ac *Controller) bundle(class lanes.Class) {
 	ac.allowWaste(class, p.cost)
 	// Even the smallest bundles would fill the lane if they came every BundleEvery, and a peer that had fallen behind could never catch up.
 	pause := ac.parts.Lanes.Time(class, p.cost)
-	if class == lanes.Updates { // The window for claims stops the seat before a backlog is that long.
+	if class == lanes.Updates { // Claims need no such pause, since Room stops the seat before a peer's backlog is that long.
 		pause = max(pause, w.BundleEvery*3/2)
 	}
 	ac.pace[class].Spend(w.Now, pause)
@@ -350,7 +353,8 @@ func (ac *Controller) orderRepairs() {
 	slices.SortStableFunc(ac.repairs[:ranked], func(a, b *item) int { return cmp.Compare(a.ahead, b.ahead) })
 }
 
-// mayWait reports whether other repairs hold up the end of an epoch or a rejoin, and this one does not.
+// mayWait reports whether a repair should go last, because other repairs hold up the end of an epoch or a rejoin and
+// this one does not.
 func (ac *Controller) mayWait(it *item) bool {
 	if ac.closing() {
 		return !ac.holdsUpEpoch(it)
@@ -368,7 +372,7 @@ func (ac *Controller) holdsUpEpoch(it *item) bool {
 	return ac.closing() && ac.parts.Marks.Endorsed(it.digest)
 }
 
-// A packing is a bundle in the making.
+// A packing is the writes that have been chosen for this seat's next bundle.
 type packing struct {
 	items      []*item
 	envelopes  []*seal.Hashed
@@ -389,7 +393,7 @@ func (ac *Controller) shifter(list *[]*item) func() *item {
 	}
 }
 
-// fill takes items until the packing has cost so much.
+// fill adds the items that next returns, until the packing's cost reaches until or the bundle is full.
 func (p *packing) fill(next func() *item, until int) {
 	for p.cost < until && len(p.items) < wire.MaxBundle {
 		it := next()

@@ -13,10 +13,10 @@ import (
 // While the shared rate is used up, a busy lane's bundles wait for longer than an idle one's. If a seat went only by its own, it would take honest peers
 // for liars just then, and bundle their claims again. See journal/a-backlog-waits.md.
 type lags struct {
-	timed [roster.MaxSeats]*lanes.Bundle // one of each lane at a time
-	took  [roster.MaxSeats]time.Duration // by the last that was timed
-	at    [roster.MaxSeats]time.Duration // when that ended
-	// usual is the fifth longest, which liars cannot make longer than an honest lane's.
+	timed [roster.MaxSeats]*lanes.Bundle // the bundle of each lane that is being timed, or nil
+	took  [roster.MaxSeats]time.Duration // how long each lane's last timed bundle took
+	at    [roster.MaxSeats]time.Duration // when that timing ended
+	// usual is the fifth longest of the lanes' times. Four liars cannot make it longer than an honest lane's.
 	usual time.Duration
 }
 
@@ -46,8 +46,9 @@ func (ac *Controller) timeLanes(l *lags) {
 	l.usual = lately[len(lately)-w.Size.OneHonest()]
 }
 
-// lateness returns how much longer than on a quiet day a peer's bundle is waited for. That is a third more than lanes usually need, or
-// the queue that this seat's own bundles meet.
+// lateness returns how much longer than usual the seat waits for a peer's bundle, because the registry is busy. It
+// allows a third more than lanes now need for nine receipts, and at least the queueing delay of this seat's own
+// bundles.
 func (ac *Controller) lateness(class lanes.Class) time.Duration {
 	w := ac.world
 	return min(max(ac.lags[class].usual*4/3-w.FetchAfter, ac.parts.Lanes.Queue()), w.BackupAfter)

@@ -8,8 +8,8 @@ import (
 	"github.com/ark-registry/ark/seal"
 )
 
-// barred returns why the rules of an opening keep this seat from bundling a source's envelope, if they do. A bundle that the lane could not pay for
-// would never be due, so the controller counts what it has packed or sent as spent already.
+// barred reports whether the rules of an opening forbid this seat to bundle a source's envelope, and why. A bundle that
+// the lane could not pay for would never be due, so what the seat has packed or sent counts as spent already.
 func (ac *Controller) barred(source Source, e *seal.Hashed) (_ wire.Reason, barred bool) {
 	switch p := ac.parts; {
 	case p == nil || e == nil || !p.Session.Roster.Rules.Rationed():
@@ -29,7 +29,8 @@ func (ac *Controller) Allowance() int {
 	return max(ac.parts.Executor.Allowance(ac.world.Self)-ac.parts.Lanes.Unpaid()-ac.packedPrice, 0)
 }
 
-// Entered notes that the due envelopes of a bundle wait for the end of a window. They need no more looking after.
+// Entered notes that the due envelopes of a bundle have entered a draw, and wait for the end of its window. They need
+// no more bundling.
 func (ac *Controller) Entered(b *lanes.Bundle) {
 	if b.Bundle == nil || !b.Waits {
 		return
@@ -46,7 +47,8 @@ func (ac *Controller) Entered(b *lanes.Bundle) {
 	}
 }
 
-// park keeps a ticket alive while its envelope waits for a draw, and moves it out of the places, which would otherwise limit the length of a window.
+// park keeps a ticket from expiring while its envelope waits for a draw. It also frees the ticket's place, or the
+// places would run out in a long window.
 func (ac *Controller) park(t *ticket) {
 	if t.expires = ac.world.Now + ac.world.RequestLife; t.place.pool == &ac.parked || t.line != nil {
 		return
@@ -62,8 +64,9 @@ func (ac *Controller) drawing(it *item) bool {
 	return it.envelope != nil && ac.parts.Executor.InWindow()
 }
 
-// lapse takes a client's write that this seat has bundled in vain, and refuses it. But a window waits for an absent operator only while the
-// log shows a claim that needs one, so a claim for a draw is bundled again for as long as its client waits.
+// lapse deals with a client's write whose bundle from this seat has expired without becoming due. It refuses the write,
+// unless that is a claim for a draw. A window waits for an absent operator only while the log shows a claim that needs
+// one, so such a claim is bundled again for as long as its client waits.
 func (ac *Controller) lapse(it *item) {
 	if ac.drawing(it) {
 		ac.pursue(it)

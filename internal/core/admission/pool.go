@@ -1,27 +1,29 @@
 package admission
 
-// A pool is something that a controller has a fixed amount of. What one source may hold shrinks with what is still free (Choudhury and
-// Hahne, 1998), as twice the square of that fraction. So one source gets half at most, and a mob of 32 leaves an eighth for those
-// who ask for less than each of its members. Without the square it left so little that any hiccup used it up.
+// A pool shares out a fixed amount among sources, such as the places for unanswered writes. A source may hold a
+// fraction of it up to twice the square of the fraction that is free (after Choudhury and Hahne, 1998). So one source
+// gets half at most, and a mob of 32 leaves an eighth for smaller sources. Without the square, a mob would leave so
+// little that any hiccup used it up.
 type pool struct {
 	used int
 	held map[Source]*share
 }
 
-// A share is all of one source's holdings in a pool. Each of those points to it, since looking a source up is the dearest part of a ticket.
+// A share is the total that one source holds of a pool. Each holding points to it, since looking the source up in the
+// map would be the slowest part of closing a ticket.
 type share struct {
 	pool             *pool
 	source           Source
 	amount, holdings int
 }
 
-// A holding is a part of a pool. The zero holding is nothing.
+// A holding is the amount of a pool that one ticket has taken, and must give back. The zero holding stands for none.
 type holding struct {
 	*share
 	own int
 }
 
-// take returns the zero holding if the source has had its share of a pool of that size.
+// take gives a source some amount of a pool of that size. It reports false if the source already has all that it may.
 func (p *pool) take(source Source, amount, size int) (_ holding, taken bool) {
 	s, free := p.held[source], float64(max(size-p.used, 0))
 	if free == 0 || s != nil && float64(s.amount) >= 2*free*free/float64(size) {
@@ -40,14 +42,14 @@ func (p *pool) take(source Source, amount, size int) (_ holding, taken bool) {
 	return h, true
 }
 
-// renew gives a holding another amount, whatever the pool allows.
+// renew changes the amount of a holding, without checking the pool's limits.
 func (h *holding) renew(amount int) {
 	h.pool.used += amount - h.own
 	h.amount += amount - h.own
 	h.own = amount
 }
 
-// release gives back its amount, which may be renewed.
+// release gives a holding's amount back to the pool for now. renew can take it again.
 func (h *holding) release() { h.renew(0) }
 
 // end gives a holding up for good.

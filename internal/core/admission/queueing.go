@@ -11,8 +11,11 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// A backlog waits for admission, and is not refused. A refusal costs the loop as much as a place in the queue does, and brings the same
-// write back, so a controller that refused a backlog would have most to do just when it should be draining it. See journal/a-backlog-waits.md.
+// roomShortage says under which metric a refusal for a full queue is counted.
+//
+// Such refusals are a last resort. One costs the loop as much as a place in the queue does, and brings the same write
+// back, so a controller that refused a backlog would have most to do just when it should be draining it. See
+// journal/a-backlog-waits.md.
 
 var roomShortage = [lanes.Classes]world.Shortage{world.ClaimRoom, world.UpdateRoom}
 
@@ -45,7 +48,8 @@ func (ac *Controller) queueOf(source Source, class lanes.Class) *fairQueue {
 	return &ac.queues[class]
 }
 
-// hasRoom reports whether a write would stay in the queue.
+// hasRoom reports whether a source's queue would keep another write, if need be by pushing out that of a source which
+// asks for more.
 func (ac *Controller) hasRoom(source Source, class lanes.Class, cost int, patient bool) bool {
 	if !patient && class == lanes.Claims && ac.parts.Lanes.Swamped() {
 		return false
@@ -54,8 +58,9 @@ func (ac *Controller) hasRoom(source Source, class lanes.Class, cost int, patien
 	return q.isEmpty() || q.cost+cost <= ac.roomFor(class, patient) || q.endOf(source)+int64(cost) < q.longest[0].end()
 }
 
-// refuseRoom refuses a write for which the queue has no room. If its source has a long line of claims, that source is barred for half as
-// long as its next has waited. So it loses none of its turns, and a mob's surplus is refused before it reaches the operator.
+// refuseRoom refuses a write for which the queue has no room. If its source has a long line of claims, the refusal also
+// bars that source for a while, so that a mob's surplus is turned away before it reaches the operator. The bar lasts
+// half as long as the source's first claim has waited, so its line does not run dry and it loses no turn.
 func (ac *Controller) refuseRoom(c Client, digest record.Digest, class lanes.Class) {
 	m := ac.refusal(c, digest, ac.overload(roomShortage[class], 1))
 	if l := ac.queueOf(c.Source(), class).lines[c.Source()]; class == lanes.Claims && l.isLong() && len(l.tickets) > 1 {
@@ -84,12 +89,14 @@ func (ac *Controller) enqueue(it *item) {
 // leeway is the least that a hedge is held. It covers the first seat's wait for its next bundle.
 const leeway = 30 * time.Millisecond
 
-// join has a ticket of a queued item wait, first for the seats that have its write already, and then for its turn.
+// join puts a ticket into its source's line. If other seats were handed the write first, the ticket is held for a while
+// before that.
 //
-// A client's pause between two seats lets the first one's bundle reach the second, but only while nothing is queued on the way.
-// Otherwise both would bundle the write, and lengthen the queue. So the seat holds a hedge for the queue that its own bundles are
-// meeting, or for half as long again as the last ones met, since the write may have waited at the first admission controller too. It does so only once,
-// however many seats came before, or four silent liars would cost their clients four holds.
+// A client pauses between two seats so that the first one's bundle can reach the second. That pause is too short once
+// bundles queue on the way: both seats would then bundle the write, and lengthen the queue. So ripen holds a hedge for
+// as long as this seat's own bundles are delayed, or for 1.5 times their last delay, since the write may have waited at
+// the first seat too. It is held only once, however many seats came before, or four silent liars would cost their
+// clients four holds.
 func (ac *Controller) join(t *ticket) {
 	t.rank = min((t.Holders &^ ac.letdowns[t.class].owing()).Without(ac.world.Self).Len(), ac.world.Size.Liars())
 	if t.rank == 0 || t.item.promised {
@@ -99,7 +106,8 @@ func (ac *Controller) join(t *ticket) {
 	t.held, ac.held[t.class] = true, append(ac.held[t.class], t)
 }
 
-// ripen ends the holds that are over. By then most of those writes have come in a peer's bundle.
+// ripen releases the hedges that have been held for long enough. By then most have come in a peer's bundle, and the
+// rest join the queue.
 func (ac *Controller) ripen(class lanes.Class) {
 	w := ac.world
 	hold := leeway + max(min(ac.parts.Lanes.Queue()*3/2, w.BackupAfter), min(ac.overdue[class], w.Backlog/2))
@@ -120,8 +128,8 @@ func (ac *Controller) ripen(class lanes.Class) {
 
 func (ac *Controller) needsNoBundle(it *item) bool { return !it.wanted() || ac.leansOnABundle(it) }
 
-// spread is how far a ticket is put back in its own line for each rank, and at random within its rank. Seats that took one source's
-// backlog in the same order would all be bundling the same writes.
+// spread is how much later a hedge counts in its line for each seat that had it first, and the most that is added at
+// random. Otherwise all the seats that hold one source's backlog would be bundling the same writes at once.
 const spread = 2 * time.Second
 
 // lineUp puts a ticket of a queued item into its source's line, or refuses it. It pushes out those that no longer fit.
@@ -156,8 +164,8 @@ func (ac *Controller) lineUp(t *ticket) {
 	}
 }
 
-// waits reports whether a ticket counts as patient. When a peer's bundle has failed or an epoch has ended, a refusal would come late, and
-// from every seat at once.
+// waits reports whether a ticket counts as patient. One whose write must be bundled again always does. Otherwise, after
+// a failed bundle or the end of an epoch, every seat would refuse it at once, and late.
 func (t *ticket) waits() bool { return t.Patient || t.item.promised }
 
 // shed refuses the tickets that have waited for too long behind a backlog, of clients who are not patient.
@@ -173,7 +181,7 @@ func (ac *Controller) shed(q *fairQueue) {
 	}
 }
 
-// withdraw takes an item out of the queue. Its tickets have their places again.
+// withdraw takes an item out of the queue. Its tickets then count against the places again.
 func (ac *Controller) withdraw(it *item) {
 	it.queued = false
 	for _, t := range it.tickets {
@@ -190,7 +198,7 @@ func (ac *Controller) unqueue(t *ticket) {
 	}
 }
 
-// leaveQueue takes a ticket that has just left its item out of its line, and the item too if that was its last.
+// leaveQueue takes a closed ticket out of its line. If it was its item's last ticket, the item leaves the queue too.
 func (ac *Controller) leaveQueue(t *ticket) {
 	ac.unqueue(t)
 	if it := t.item; it.queued && len(it.tickets) == 0 {
@@ -200,7 +208,8 @@ func (ac *Controller) leaveQueue(t *ticket) {
 	}
 }
 
-// passedAtOnce is how many tickets a turn may find no longer worth bundling. A whole backlog can be so.
+// passedAtOnce bounds the tickets that one turn of the loop may drop from the queue as no longer worth bundling. That
+// can be true of a whole backlog, and votes would wait meanwhile.
 const passedAtOnce = 2048
 
 // popper returns a function that takes the next item to be bundled out of a queue, or returns nil.

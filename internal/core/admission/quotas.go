@@ -15,22 +15,23 @@ type Quota struct {
 	PerDay  int
 }
 
-// An Account is how one quota stands. It is a token bucket, in claims of the least price.
+// An Account is the state of one quota. It is a token bucket, and a token pays for one claim of the least price.
 type Account struct {
 	Sponsor Sponsor
-	Listed  bool // An account outlives its quota, since the seat may yet pay for its last claims.
-	Quota   int  // for a day, as the operator has listed it
-	// The bucket is the same fraction of the seat's in all of these. PerDay is below Quota if the seat is oversold, and
-	// Burst is below Size while draws narrow the seat's.
+	Listed  bool // false once the quota is dropped; the account stays, since the seat may yet pay for its last claims
+	Quota   int  // claims a day, as the operator has listed it
+	// These are the bucket's rate, its size, and how much of that size may be used now. Each is the same fraction of
+	// the seat's own. PerDay is below Quota if the seat has sold more than it has, and Burst is below Size while draws
+	// limit the seat's burst.
 	PerDay, Size, Burst int
 
 	Owed uint64 // how far it is from full, in claims times the seconds of a day
 	// Recent is the part of Owed that has come since the last filling. In a draw that is what waits for the window's end.
 	Recent uint64
-	Held   int // for envelopes that are bundled, and that the seat has yet to pay for
+	Held   int // the price of envelopes that are bundled, and that the log has yet to charge for
 
-	Units   uint64 // that it has been charged since the operator started
-	Refused uint64 // envelopes that it could not cover, likewise
+	Units   uint64 // what it has been charged since the operator started
+	Refused uint64 // how many envelopes it could not cover since then
 }
 
 const secondsInADay = 86_400
@@ -46,24 +47,27 @@ func (a *Account) charge(price int) {
 	a.Units += uint64(price)
 }
 
-// Books are how a seat's quotas stand. They only ration, so a seat that loses them bills as before.
+// Books are the state of a seat's quotas, as it is saved between runs. They only ration claims, so losing them changes
+// no bill.
 type Books struct {
-	Filled   uint64    // the agreed time at which the accounts last were, in seconds
+	Filled   uint64    // the agreed time, in seconds, at which the accounts were last refilled
 	Rescue   uint64    // the version of the last rescue that they have allowed for
 	Accounts []Account // the public's first
 }
 
-// quotas divides the seat's allowance. Each account fills at its own rate and pays for its own claims, so the seat can
-// cover them all unless a crash has lost some charges. Those are then put down to nobody. See journal/sponsors.md.
+// quotas divides the seat's allowance among its sponsors and the public. Each account refills at its own rate and pays
+// for its own claims, so the seat can cover them all, unless a crash has lost some charges. Those are then charged to
+// no account. See journal/sponsors.md.
 type quotas struct {
 	accounts       []*Account // the public's first
 	bySponsor      map[Sponsor]*Account
-	capped         bool      // the public has a quota of its own, in place of what the sponsors' leave
-	fitted         allowance // that the accounts were last sized for, or zero if the list has changed since
+	capped         bool      // the public has a listed quota, and does not just get what the sponsors leave
+	fitted         allowance // the allowance for which the accounts were last sized, or zero if the list has changed since
 	filled, rescue uint64    // as in Books
 }
 
-// An allowance is the size of a seat's own bucket. Of its burst it may use only a part unless the registry is open.
+// An allowance is the rate and size of the seat's own bucket of claims. During draws only a part of the burst is
+// usable.
 type allowance struct{ perDay, burst, usable int }
 
 func newQuotas() quotas {
@@ -103,8 +107,9 @@ func (q *quotas) list(list []Quota) {
 	}
 }
 
-// fit sizes the accounts. Quotas that add up to more than the allowance all shrink in proportion. A bucket that grows
-// gains only what the seat has saved beyond all the buckets' contents, or it could spend another's.
+// fit sizes the accounts to the seat's allowance. Quotas that add up to more than that all shrink in proportion. A
+// bucket that grows is filled only from what the seat has saved beyond the contents of all buckets, or its sponsor
+// could spend another's savings.
 func (q *quotas) fit(seat allowance, savings int) {
 	if seat == q.fitted {
 		return
@@ -142,7 +147,8 @@ func (q *quotas) fit(seat allowance, savings int) {
 // been filled for that time already. A longer step back is a correction of the agreed time.
 const longestReplay = 600
 
-// fill takes the time at which the seat's allowance was last filled, which is 0 until the agreed time is known.
+// fill refills the accounts up to now, which is when the executor last refilled the seat's allowance. That is 0 until
+// the agreed time is known.
 func (q *quotas) fill(now uint64) {
 	if now == 0 || now <= q.filled && q.filled-now <= longestReplay {
 		return
@@ -155,7 +161,8 @@ func (q *quotas) fill(now uint64) {
 	q.filled = now
 }
 
-// noteRescue gives back what was paid for a draw that a new rescue has dropped, as that does with the seat's allowance.
+// noteRescue refunds what the accounts paid for a draw that a new rescue has dropped. The rescue refunds the seat's
+// allowance likewise.
 func (q *quotas) noteRescue(version uint64) {
 	for i := 0; version > q.rescue && i < len(q.accounts); i++ {
 		a := q.accounts[i]
@@ -170,7 +177,7 @@ func (ac *Controller) SetQuotas(list []Quota) {
 	ac.settle()
 }
 
-// Books returns how the accounts stand.
+// Books returns a copy of the accounts, to be saved or shown.
 func (ac *Controller) Books() Books {
 	b := Books{Filled: ac.quotas.filled, Rescue: ac.quotas.rescue, Accounts: make([]Account, len(ac.quotas.accounts))}
 	for i, a := range ac.quotas.accounts {
@@ -179,7 +186,7 @@ func (ac *Controller) Books() Books {
 	return b
 }
 
-// RestoreBooks takes back those of an earlier run. It must come before the first session.
+// RestoreBooks loads the accounts that an earlier run has saved. It must come before the first session.
 func (ac *Controller) RestoreBooks(b Books) {
 	ac.quotas.filled, ac.quotas.rescue = b.Filled, b.Rescue
 	for _, was := range b.Accounts {

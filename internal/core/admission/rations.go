@@ -5,7 +5,8 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// asWrite describes an item to package budget, which has the rule. The ledger is consulted only while the lane's budget is scarce.
+// asWrite describes an item to package budget, which rations the daily budget. Reading the ledger is slow, so it is
+// done only while the lane's budget is scarce.
 func (ac *Controller) asWrite(it *item, source Source) budget.Write {
 	w := budget.Write{Kind: budget.Claims, Source: source}
 	if it.update != nil {
@@ -25,7 +26,8 @@ func (ac *Controller) asWrite(it *item, source Source) budget.Write {
 	return w
 }
 
-// takeRation reports whether the seat's budget lets it bundle an item for a source, and if so counts that against both.
+// takeRation reports whether the daily budget lets this seat bundle an item for a source. If so, it charges the seat
+// and the source.
 func (ac *Controller) takeRation(it *item, source Source) bool {
 	b, w := &ac.parts.Session.Budget, ac.asWrite(it, source)
 	if !b.Admits(w) {
@@ -35,7 +37,7 @@ func (ac *Controller) takeRation(it *item, source Source) bool {
 	return true
 }
 
-// chargeRepair counts a repair that the seat has bundled against the lane that has left it.
+// chargeRepair charges a repair's share of the daily budget to the lane that first brought the update.
 func (ac *Controller) chargeRepair(it *item) {
 	ac.parts.Session.Budget.Spend(ac.asWrite(it, budget.Lane(ac.parts.Marks.LaneOf(it.update.Digest()))))
 }

@@ -9,7 +9,8 @@ import (
 	"github.com/ark-registry/ark/internal/core/world"
 )
 
-// review forgets the bundles that nine have stored, and takes up the items that a bundle has failed to get through.
+// review forgets this seat's bundles that nine have stored. It then looks at the writes that rely on a bundle, and
+// queues those that their bundle has failed to get through in time.
 func (ac *Controller) review() {
 	w := ac.world
 	if w.Reached(ac.nextSentReview) {
@@ -40,8 +41,8 @@ func (ac *Controller) review() {
 	}
 }
 
-// restFor returns how long to wait after looking at so many bundles. In a stall the controller has thousands, of which none changes, and it would
-// spend a third of the loop on those just when the loop is needed to end the stall.
+// restFor returns how long to pause after a review of so many bundles. In a stall there are thousands, of which none
+// changes. Reviewing them in every turn would take a third of the loop, just when the loop is needed to end the stall.
 func restFor(bundles int) time.Duration {
 	const few, each, longest = 64, 25 * time.Microsecond, 100 * time.Millisecond
 	return min(time.Duration(max(bundles-few, 0))*each, longest)
@@ -60,8 +61,9 @@ func (ac *Controller) reviewSent() {
 	ac.nextSentReview = ac.world.Now + restFor(len(ac.sent))
 }
 
-// leansOnABundle reports whether an item is to be watched, and not bundled. The next review finds out whether its
-// bundle is reliable, but a client's write in a shunned one need not wait for that.
+// leansOnABundle reports whether an item should wait for a bundle that has it, and not be bundled by this seat. Usually
+// the next review finds out whether that bundle is reliable. If the bundle is shunned and a client is waiting, that is
+// checked at once.
 func (ac *Controller) leansOnABundle(it *item) bool {
 	if b := it.via.Bundle; b != nil && len(it.tickets) > 0 && ac.isShunned(b) && !ac.reliable(it) {
 		it.via = lanes.Item{}
@@ -69,7 +71,7 @@ func (ac *Controller) leansOnABundle(it *item) bool {
 	return it.via.Bundle != nil || ac.relies(it)
 }
 
-// relies reports whether any bundle may still get an item through, and makes that the item's own.
+// relies reports whether some bundle may still get an item through, and if so points it.via to that bundle.
 func (ac *Controller) relies(it *item) bool {
 	if it.via.Bundle != nil && ac.reliable(it) {
 		it.hasWaited = it.hasWaited || len(it.tickets) > 0 && !ac.isShunned(it.via.Bundle)
@@ -91,9 +93,10 @@ func (ac *Controller) relies(it *item) bool {
 	return false
 }
 
-// cameInTime reports whether an item's bundle may take the place of one that has failed. Liars could take turns to put an item off.
-// So beyond the first that is not shunned, a bundle counts only if it came before the client did, or soon after and has nine good bits,
-// or while this seat's own bundles are late. For a repair, it must have come before that was first overdue.
+// cameInTime reports whether the seat may wait for a further bundle of an item, after one has failed. Liars could
+// otherwise take turns to put the item off. So once a client has waited for one bundle, another counts only if it came
+// before the client did, or came soon after and has nine good bits, or while this seat's own bundles are late too. For
+// a repair, it must have come before the repair was first overdue.
 func (ac *Controller) cameInTime(it *item) bool {
 	b, cameBy := it.via.Bundle, it.asked
 	if len(it.tickets) == 0 {
@@ -105,12 +108,14 @@ func (ac *Controller) cameInTime(it *item) bool {
 	return !it.hasWaited || b.ArrivedAt <= cameBy || ac.mayBeQueued(b)
 }
 
-// reliable reports whether an item's bundle may still get it through. Each deadline here must have its place in a stage.
+// reliable reports whether the bundle in it.via may still get the item through. Resting writes are not looked at until
+// their bundle's stage changes, so each deadline here needs a field in stage.
 //
 // A client sends its write to more seats in case the first is lying. A liar can show its bundle to those seats alone,
 // so they wait for it only as long as nine receipts take. A repair is in no hurry, and waits until the log has taken
 // this operator's own receipt. So does a claim that nine have marked good. A client's update does not wait for the log,
-// which may stand still: nine good bits need not be nine firsts. Only an epoch that is closing needs the log anyway.
+// which may stand still: nine may have marked it good and not first, and then the fast path has failed. While the epoch
+// is closing, updates need the log anyway.
 func (ac *Controller) reliable(it *item) bool {
 	w, b := ac.world, it.via.Bundle
 	wait := ac.backupAfter(b.Class())
@@ -137,8 +142,8 @@ func (ac *Controller) reliable(it *item) bool {
 	return b.ReceiptDecided == 0 || w.Now < b.ReceiptDecided+wait
 }
 
-// noteStalls works out in which classes this seat's own bundles await their receipts, and by how much those are late.
-// One that a later bundle has overtaken shows no queue.
+// noteStalls works out whether this seat's own bundles of claims and of updates await their receipts, and by how much
+// those are late. A bundle is left out once a later one has had its receipts, since no queue can then be holding it up.
 func (ac *Controller) noteStalls() {
 	clear(ac.awaiting[:])
 	clear(ac.overdue[:])
@@ -150,13 +155,14 @@ func (ac *Controller) noteStalls() {
 	}
 }
 
-// mayBeQueued reports whether a stall could be why a bundle lacks receipts. It cannot once a later bundle of this seat's has had its own.
+// mayBeQueued reports whether a general stall could be why a bundle lacks receipts, so that its seat is not to blame.
+// That is ruled out once a later bundle of this seat's has had its own.
 func (ac *Controller) mayBeQueued(b *lanes.Bundle) bool {
 	return ac.overdue[b.Class()] > ac.world.QueueAim && (b.Receipted == 0 || ac.carried[b.Class()] <= b.Receipted)
 }
 
-// overtakenBy is how much later than a peer's bundle came this seat must have sent one of its own, for the receipts of
-// that to show that the peer's are overdue. It covers the batches in which receipts leave.
+// overtakenBy is a margin for the batches in which receipts leave. A peer's bundle is overdue once a bundle that this
+// seat sent so much after it came has had its receipts.
 const overtakenBy = 50 * time.Millisecond
 
 // awaitsReceipts reports whether an honest peer's bundle could still lack nine receipts. Those take no longer to get

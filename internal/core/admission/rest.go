@@ -8,17 +8,19 @@ import (
 	"github.com/ark-registry/ark/internal/net/wire"
 )
 
-// A rest is the watched writes of one cargo that need not be looked at for now.
+// A rest holds the writes of one bundle that the seat relies on, and need not review for now.
 //
-// In a backlog the controller watches tens of thousands of writes, and looking at each in every review would make the backlog worse. A write that
-// was found reliable stays so until it changes, which wakes it, or until its bundle reaches another stage. A glimpsed write that rests is a repair.
+// In a backlog the controller watches tens of thousands of writes, and looking at each in every review would make the
+// backlog worse. A write that was found reliable stays so until it changes, which wakes it, or until its bundle reaches
+// another stage. If a resting write has no item, it is a repair.
 type rest struct {
 	resting wire.Selection
-	stage   stage // at which those were found reliable
-	timed   bool  // the cargo is among the controller's resters
+	stage   stage // the bundle's stage when those writes were found reliable
+	timed   bool  // the cargo is in Controller.resters
 }
 
-// A stage is all that Controller.reliable can come to hold against a bundle. At the zero stage, any repair is reliable.
+// A stage sums up a bundle's age and circumstances, as far as Controller.reliable reads them. While it stays the same,
+// so does that verdict. At the zero stage, any repair is reliable.
 type stage struct{ receiptOld, decisionOld, decisionVeryOld, closing, stalled, young bool }
 
 // forRepairs leaves out what bears only on writes that a client awaits.
@@ -36,7 +38,7 @@ func (ac *Controller) stageOf(b *lanes.Bundle) stage {
 	}
 }
 
-// watchLater takes an item that a review has found reliable.
+// watchLater keeps watching an item that a review has found reliable. If it can, it lets the item rest.
 func (ac *Controller) watchLater(it *item) {
 	if c := ac.cargoes[it.via.Bundle]; c != nil && it.digest == it.via.Digest() {
 		it.rests = true
@@ -60,8 +62,9 @@ func (ac *Controller) wake(it *item) {
 	}
 }
 
-// wakeOverdue wakes the writes whose bundles have reached another stage. One that is due is reliable at any. An update that is endorsed
-// while the epoch is closing comes to Repair again, which wakes it.
+// wakeOverdue wakes the resting writes whose bundles have reached another stage, so that the review looks at them. A
+// write that is due is reliable at every stage, and sleeps on. An update that is endorsed while the epoch is closing is
+// woken by Repair instead.
 func (ac *Controller) wakeOverdue() {
 	ac.resters = slices.DeleteFunc(ac.resters, func(c *cargo) bool {
 		unsure, was := c.resting.Without(c.Due), c.stage
@@ -71,7 +74,8 @@ func (ac *Controller) wakeOverdue() {
 		if c.stage = ac.stageOf(c.Bundle); c.stage == was {
 			return false
 		}
-		// Nearly every update rests as a glimpsed repair while its bundle is young, and would otherwise be given an item for that.
+		// Nearly every update rests as a repair with no item. Waking it would make one, so it sleeps on unless the
+		// change bears on repairs.
 		if c.timed = c.stage.forRepairs() == was.forRepairs(); c.timed {
 			unsure = unsure.Without(c.glimpsed)
 		}

@@ -2,8 +2,9 @@ package admission
 
 import "github.com/ark-registry/ark/internal/core/lanes"
 
-// roomFor returns the cost of the writes that may wait to be bundled, before a client is refused. While the seat's claims are held
-// back, one who is not patient finds only half a bundle's, so that those which could not be finished soon are refused at once.
+// roomFor returns the cost of the writes that may wait in the queue before a client is refused. While a feed or the
+// brake holds the seat's claims back, a client who is not patient finds room for only half a bundle. It is then refused
+// at once, and can try another seat.
 func (ac *Controller) roomFor(class lanes.Class, patient bool) int {
 	if patient {
 		return ac.capacity(class, ac.world.Backlog)
@@ -15,8 +16,9 @@ func (ac *Controller) roomFor(class lanes.Class, patient bool) int {
 	return room / 2
 }
 
-// mayLeave returns the cost that this seat may bundle before more of its bundles have nine receipts. For updates that
-// is all that a peer's queue holds, since one slow operator would otherwise fill a seat whose lane is mostly idle.
+// mayLeave returns how much more this seat may bundle, by cost, until more of its bundles have nine receipts. For
+// updates the limit is all that a peer's queue holds. With less, one slow operator would stop a seat whose lane is
+// mostly idle.
 func (ac *Controller) mayLeave(class lanes.Class) int {
 	free := ac.capacity(class, ac.world.LaneQueue)
 	if class == lanes.Claims {

@@ -17,9 +17,9 @@ type ticket struct {
 	client  Client
 	place   holding
 	expires time.Duration
-	began   time.Duration // if it has brought a write
-	class   lanes.Class   // of that
-	cost    int           // likewise
+	began   time.Duration // when the write came, if the ticket has one
+	class   lanes.Class   // of that write
+	cost    int           // of that write
 	Manner
 	spot
 
@@ -27,16 +27,17 @@ type ticket struct {
 	item   *item
 	peek   *wire.Peek // if it wants the ledger's record, whatever the version
 
-	request *notifier.Request // while the notifier has it: from the start, or once its envelope has been opened
+	request *notifier.Request // set while the notifier works on it: for a claim, once the envelope is opened
 
-	number int // in the roll
+	number int // its place in Controller.tickets
 	inItem int // where it is among the tickets of its item
 	closed bool
 	isCopy bool // another ticket was waiting for the same write, or that was settled already
 }
 
-// without takes a ticket out of a list, in which each has its index at place. Anyone can put tens of thousands of tickets on one
-// item, so searching the list for each would stop the core for seconds.
+// without removes a ticket from a list in constant time. Each ticket records its own index in the list, in the field
+// that place returns. Anyone can put tens of thousands of tickets on one item, so a search for each would stop the core
+// for seconds.
 func without(list []*ticket, t *ticket, place func(*ticket) *int) []*ticket {
 	last := len(list) - 1
 	*place(list[last]) = *place(t)
@@ -69,7 +70,7 @@ func (ac *Controller) close(t *ticket) {
 	}
 }
 
-// turnAway closes a ticket, and tells a client that has written why.
+// turnAway closes a ticket. If its client has sent a write, and does not merely watch, it is told the reason.
 func (ac *Controller) turnAway(t *ticket, reason wire.Reason) {
 	if !t.digest.IsZero() {
 		ac.refuse(t.client, t.digest, reason)
@@ -77,7 +78,8 @@ func (ac *Controller) turnAway(t *ticket, reason wire.Reason) {
 	ac.close(t)
 }
 
-// age turns away the clients that have waited too long. They expire in the order in which they came, so it reads no others.
+// age refuses the clients that have waited for RequestLife. Tickets expire in the order in which they came, so it stops
+// at the first that has not.
 func (ac *Controller) age() {
 	if ac.world.Now < ac.nextAge { // Heartbeats wake the node often enough.
 		return
@@ -124,7 +126,8 @@ func (r *roll) add(t *ticket) {
 	t.number, r.list, r.open = r.first+len(r.list), append(r.list, t), r.open+1
 }
 
-// fewGaps is how many a roll may always have. A parked ticket would otherwise keep all that come after it.
+// fewGaps is how many gaps a roll may have before it is compacted. Without compaction, one ticket that waits for a draw
+// would keep the gaps of all later ones in memory.
 const fewGaps = 1 << 16
 
 func (r *roll) remove(t *ticket) { r.list[t.number-r.first], r.open = nil, r.open-1 }

@@ -9,19 +9,20 @@ import (
 	"github.com/ark-registry/ark/seal"
 )
 
-// A write's item and tickets have left the processor's cache by the time that its next news comes, and each leads to the next. So a turn
-// with much news first reads those of many writes, a step at a time, and the waits for memory overlap. Nothing here changes a result.
+// This file only prefetches memory, and changes no result. A write's item and tickets have left the processor's cache
+// by the time that its next news comes, and each is found through the one before. So a turn with much news first reads
+// those of many writes, one step at a time, and the waits for memory overlap.
 
-// warmedAtOnce is few enough to stay in the cache.
+// warmedAtOnce is how many writes are prefetched together. It is few enough to stay in the cache.
 const warmedAtOnce = 256
 
-// warm makes the next lookups of some writes quicker.
+// warm prefetches the table entries of some writes, so that the lookups which follow are quick.
 func (ac *Controller) warm(digests []record.Digest) {
 	ac.glimpses.warm(digests)
 	ac.items.Warm(len(digests), func(i int) record.Digest { return digests[i] })
 }
 
-// Expect makes Submit quicker, for a moment, for some envelopes.
+// Expect prefetches what Submit will look up for some envelopes. It changes nothing.
 func (ac *Controller) Expect(envelopes []*seal.Hashed) {
 	digests := make([]record.Digest, len(envelopes))
 	for i, e := range envelopes {
@@ -49,7 +50,7 @@ func warmReplies(some []notifier.Reply) {
 	warmTickets(tickets)
 }
 
-// warmTickets reads each, and then its item and its place.
+// warmTickets prefetches some tickets, and then their items and places.
 func warmTickets(tickets []*ticket) {
 	touched := 0
 	for _, t := range tickets {

@@ -9,29 +9,34 @@ import (
 	"github.com/ark-registry/ark/seal"
 )
 
-// A brake holds this seat's lane to what the registry finishes, while an operator that it needs is overloaded.
+// A brake slows this seat's lane of claims to the rate at which the registry certifies them, while an operator that is
+// needed is overloaded.
 //
-// Every operator opens every claim, and beside four liars each certificate needs the slowest honest one. Claims that came faster
-// than it can open them would wait for longer and longer. That shows as claims that are late to be finished once they are due.
+// Every operator opens every claim, and beside four liars each certificate needs the slowest honest one. Claims that
+// came faster than it can open them would wait for longer and longer. The sign of that is claims which are due, and
+// late to be certified.
 //
-// Liars can make them late too, by keeping bundles back and by misdealing, and fewer honest claims would then help nobody. But an honest
-// operator knows when it has been held up so, and says that it is hindered. While anybody says so, claims may take hinderedFactor times as
-// long. So liars can release the brake, which matters only beside a fifth fault, and cannot apply it. See journal/feeds.md.
+// Liars can make claims late too, by keeping bundles back and by misdealing, and fewer honest claims would then help
+// nobody. But an honest operator knows when it has been held up so, and says that it is hindered. While anybody says
+// so, claims may take hinderedFactor times as long. So liars can release the brake, which matters only beside a fifth
+// fault, and cannot apply it. See journal/feeds.md.
 type brake struct {
-	backlog []due // oldest first
+	backlog []due // the claims that are due and not finished, oldest first
 	cost    int   // of the backlog
-	// lately is the cost that has been finished, fading over the time that a claim may take from its lane to its certificate.
+	// lately is the cost of the claims that have been finished of late. It fades over the time that a claim may take
+	// from its lane to its certificate.
 	lately  float64
 	fadedAt time.Duration
-	// trusted is how much may be under way while nothing is late. It grows by what is finished in time, and shrinks for what is not.
+	// trusted is the cost of the claims that may be under way while none is late. It grows by what is finished in time,
+	// and shrinks for what is not.
 	trusted int
-	// allowed is the part of its rate that a lane may have.
+	// allowed is the fraction of its rate that the brake leaves a lane, from 0 to 1.
 	allowed float64
 	pace    world.Pace // of this seat's lane, at that rate
 
-	doubts        uint64 // as last counted
+	doubts        uint64 // the last value of Counters.Doubts, whose rise shows that the executor has needed proofs
 	hinderedUntil time.Duration
-	hindered      roster.Set // the peers that say so
+	hindered      roster.Set // the peers that say that they are hindered
 	// lateUntil is how long it is remembered that claims have been late, for whatever cause.
 	lateUntil                   time.Duration
 	strainedUntil, swampedUntil time.Duration
@@ -46,11 +51,12 @@ type due struct {
 
 const (
 	hinderedFactor = 4
-	// Every lane keeps this part of its rate. Liars' lanes cannot be shut, so they would otherwise have all that is finished.
+	// leastAllowed is the fraction of its rate that a lane keeps under the hardest braking. Liars ignore the brake, so
+	// if honest lanes stopped altogether, only liars' claims would get through.
 	leastAllowed = 1.0 / 128
 )
 
-// noteDue takes some items of a bundle that the last block has made due.
+// noteDue adds the claims of a bundle that the last block has made due to the brake's backlog.
 func (l *Lanes) noteDue(b *Bundle, count int) {
 	cost := count * seal.SignatureCost
 	if b.Bundle != nil {
@@ -75,7 +81,7 @@ func (l *Lanes) noteHindrance() {
 	}
 }
 
-// Finished takes the height up to which the registry has finished the log, and sets the brake.
+// Finished adjusts the brake, given the height up to which the log's blocks are drawn and certified.
 func (l *Lanes) Finished(height uint64) {
 	sess, k := l.session, &l.brake
 	within, toBeDue := sess.FinishWithin+l.beyondEarth(), 2*sess.FetchAfter
@@ -107,12 +113,13 @@ func (l *Lanes) Finished(height uint64) {
 	if !late {
 		room = max(room, min(k.trusted, usual))
 	}
-	// While all is well, what is not yet due counts as if the log took its usual time. So the lanes flow on through a change of leader.
+	// While all is well, claims that are not yet due are assumed to take the usual time. So the lanes keep flowing
+	// through a change of leader.
 	k.allowed = min(float64(max(room-k.cost, 0))/float64(world.AmountIn(toBeDue, sharedRate)+1), 1)
 	if wary := late || k.trusted < sharedRate; wary && k.cost+l.undecidedCost() >= room {
 		k.allowed = 0
 	}
-	// A few claims that are late show nothing about this operator.
+	// A few late claims do not show that this operator is overloaded, so the backlog must also be large.
 	if l.isJammed() || k.cost > sharedRate/12 && sess.Now > k.backlog[0].at+max(within, 2*sess.FinishWithin) {
 		k.swampedUntil = sess.Now + sess.FetchAfter
 	}
@@ -121,7 +128,7 @@ func (l *Lanes) Finished(height uint64) {
 	}
 }
 
-// slowedRate returns the rate that the brake leaves a lane of claims, which gets some part of what is allowed.
+// slowedRate returns the rate of a lane of claims that gets the given part of what the brake allows.
 func (l *Lanes) slowedRate(part float64) int {
 	return max(int(float64(Claims.Rate(l.session.Roster.Rules))*max(part*l.brake.allowed, leastAllowed)), 1)
 }

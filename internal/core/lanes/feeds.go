@@ -17,16 +17,16 @@ import (
 // and only a window of it may be on the way. The window follows the round trip, as in FAST TCP (Wei, Jin, Low and Hegde,
 // 2006). A peer that acknowledges late or never slows nothing but its own feed. See journal/feeds.md.
 type feed struct {
-	waiting  []unsent // oldest first
+	waiting  []unsent // the bundles for which the window has no room yet, oldest first
 	flight   []unacknowledged
-	inFlight int // its cost
-	window   int // 0 stands for the widest
+	inFlight int // the cost of the bundles in flight
+	window   int // the most that inFlight may be; 0 stands for the widest
 	trips    gauge
-	queuedAt time.Duration // when those last showed more of a queue than is aimed at
+	queuedAt time.Duration // when a round trip last showed a longer queue than is aimed at
 	settled  uint64        // the height of the peer's checkpoint
-	pace     world.Pace    // spreads a window over a round trip, or one that is smaller than a bundle would hold nothing back
+	pace     world.Pace    // spreads sending over a round trip; otherwise a window smaller than one bundle would hold nothing back
 
-	// This is the other direction: the last bundle that has come from the peer, unless that has been acknowledged.
+	// got is the acknowledgement that this operator has yet to send, for the last bundle that has come from the peer.
 	got            *wire.Got
 	gotAt, nextGot time.Duration
 }
@@ -48,13 +48,14 @@ func (l *Lanes) widest(f *feed) int {
 	return world.AmountIn(sess.FetchAfter+cmp.Or(f.trips.distance, sess.FetchAfter), Claims.Rate(sess.Roster.Rules))
 }
 
-// narrowest returns the least window, by which any window also grows in a round.
+// narrowest returns the smallest window of a feed. A window also grows by that much in each round trip.
 func (l *Lanes) narrowest() int {
 	return max(world.AmountIn(l.session.BundleEvery/2, Claims.Rate(l.session.Roster.Rules)), 1)
 }
 
-// mayFeed reports whether a peer's window has room. A bundle or its acknowledgement may have been lost, so none is awaited
-// for longer than LaneQueue. The peer may as well have paused, so the window then begins again from the least.
+// mayFeed reports whether a peer's window has room for another bundle. A bundle or its acknowledgement may have been
+// lost, so none is awaited for longer than LaneQueue. The peer may instead be paused, so the window then shrinks to its
+// smallest.
 func (l *Lanes) mayFeed(peer int) bool {
 	sess, f := l.session, &l.feeds[peer]
 	for f.inFlight >= cmp.Or(f.window, l.widest(f)) {
@@ -79,7 +80,7 @@ func (l *Lanes) fed(peer int, b *Bundle) {
 	b.fedTo = b.fedTo.With(peer)
 }
 
-// land takes the oldest bundles out of the flight, and returns their cost.
+// land stops counting the oldest so many bundles as in flight, and returns their cost.
 func (f *feed) land(count int) (cost int) {
 	for _, b := range f.flight[:count] {
 		cost += b.Cost()
@@ -107,11 +108,12 @@ func (l *Lanes) Got(peer int, m *wire.Got) {
 	if queue > aim {
 		f.queuedAt = sess.Now
 	}
-	if queue > sess.QueueAim { // Room that was never used would put the effect off for rounds.
+	if queue > sess.QueueAim { // Shrinking the unused part of the window would slow nothing for several rounds.
 		window = min(window, f.inFlight)
 	}
-	// In one round the window moves to what would have left the queue at its aim, and grows by its least size besides. That
-	// evens out the feeds that share a link, and keeps this one flowing while the delay has some other cause.
+	// In one round trip the window moves to the size that would have kept the queue at its aim, and also grows by its
+	// smallest size. That growth evens out the feeds that share a link, and keeps this one flowing if the delay has
+	// some other cause.
 	least := l.narrowest()
 	haste := min(float64(f.trips.distance+aim)/float64(max(f.trips.distance+queue, 1)), 2)
 	// With next to no queue it doubles instead, so that a link which has mended is soon used again.
@@ -123,7 +125,8 @@ func (l *Lanes) Got(peer int, m *wire.Got) {
 	f.window = min(max(window, least), l.widest(f))
 }
 
-// giveUp takes a peer's request for a bundle. If that should long have come, it is lost, and must not keep its own copy out of the window.
+// giveUp is called when a peer asks for a bundle. If that was sent long ago, it has been lost. It then ceases to count
+// as in flight, or it could fill the window and keep its own copy from being sent.
 func (l *Lanes) giveUp(peer int, key wire.BundleKey) {
 	f := &l.feeds[peer]
 	if at := slices.IndexFunc(f.flight, func(u unacknowledged) bool { return u.key == key }); at >= 0 && l.isOverdue(f, f.flight[at]) {

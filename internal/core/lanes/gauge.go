@@ -2,9 +2,10 @@ package lanes
 
 import "time"
 
-// A gauge tells a queue from distance, by how much longer something takes than it can.
+// A gauge measures a queueing delay, as the difference between how long a round trip now takes and the least that it
+// has taken.
 type gauge struct {
-	distance time.Duration    // the least that it has taken
+	distance time.Duration    // the shortest round trip, which is taken to have met no queue
 	took     [2]time.Duration // the last two times. A queue delays both, and a lost packet seldom does.
 	readAt   time.Duration
 }
@@ -31,7 +32,8 @@ func (l *Lanes) Queue() time.Duration {
 	return l.ninth.queue()
 }
 
-// beyondEarth returns by how much nine receipts take longer, with no queue, than the longest round trip on earth. The limits allow for that much.
+// beyondEarth returns by how much nine receipts take longer, with no queue, than FetchAfter. The timers assume that no
+// round trip is longer than that, so on slower links they are extended by this much.
 func (l *Lanes) beyondEarth() time.Duration { return max(l.ninth.distance-l.session.FetchAfter, 0) }
 
 // Carriage returns how long nine receipts for one of this seat's bundles may take while all is well.

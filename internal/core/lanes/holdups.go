@@ -11,14 +11,17 @@ import (
 // holdups is what an operator knows of the feeds that are behind: which of its own the admission controller must wait for, and whether those of its
 // peers are held up by its link. A liar can always let its own feed fall behind, so a feed counts only as far as a quorum needs it.
 type holdups struct {
-	// gauges time each peer's receipts for this seat's bundles, and ninth the ninth of each bundle. Liars can make that sooner, but no later
-	// than some honest operator's. Its distance is that of the farthest of the nine, or it would show a queue once near liars fell silent.
+	// gauges time each peer's receipts for this seat's bundles, and ninth times the ninth receipt of each bundle. Liars
+	// can make the ninth sooner, but no later than some honest operator's. The distance of ninth is that of the
+	// farthest of the nine. Otherwise it would show a queue as soon as nearby liars fell silent.
 	gauges [roster.MaxSeats]gauge
 	ninth  gauge
-	// quickest holds the nine whose receipts came first, for the last bundle of this seat's to have had nine. It leaves out any that had
-	// not been sent the bundle. A liar could have it from a fellow, and so stay among the quickest while its feed held the admission controller up.
+	// quickest holds the nine operators whose receipts came first, for the last bundle of this seat's to have had nine.
+	// It leaves out any that this seat had not yet sent the bundle. A liar could get the bundle from another liar, and
+	// so stay among the quickest while its own slow feed held this seat up.
 	quickest roster.Set
-	// doubting is the time for which the admission controller has waited on account of doubts, of which it last did at doubtedAt.
+	// doubting limits the time for which the seat holds its claims back because some are in doubt: see mayAwaitDoubts.
+	// It last did so at doubtedAt.
 	doubting  world.Pace
 	doubtedAt time.Duration
 	// jammed holds the peers that say that their bundles are held up on the way here.
@@ -54,8 +57,9 @@ func (b *Bundle) isInDoubt() bool {
 	return b.Assured.With(b.Due).With(b.void).Len() < b.key.Count
 }
 
-// mayAwaitDoubts reports whether the seat may hold its claims back for longer on account of doubts, and charges it for the time since it last did.
-// A mob can spoil envelopes so that they need a liar's receipt, and the liar can pose as a slow link. So that may cost an eighth of the time at most.
+// mayAwaitDoubts reports whether the seat may go on holding its claims back for a slow peer whose receipt some claim
+// needs, and counts the time that it has. A mob can spoil envelopes so that they need a liar's receipt, and the liar
+// can pose as a slow link. So such waits may take an eighth of the time at most.
 func (l *Lanes) mayAwaitDoubts() bool {
 	const oneIn, saved = 8, 5 * time.Second
 	sess := l.session
@@ -67,8 +71,8 @@ func (l *Lanes) mayAwaitDoubts() bool {
 	return true
 }
 
-// Jammed returns, for this operator's heartbeat, the peers on the way to which its bundles meet a longer queue than on the way to most.
-// A queue on its own link is not theirs.
+// Jammed returns the peers whose links seem full, for this operator's heartbeat. Those are the peers to which its
+// bundles queue for longer than to most. A queue that all its bundles meet is on its own link, and does not count.
 func (l *Lanes) Jammed() (peers roster.Set) {
 	sess := l.session
 	var queues [roster.MaxSeats]time.Duration

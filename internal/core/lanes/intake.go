@@ -10,8 +10,9 @@ import (
 // So each also meters all that comes by a lane, and takes no more from its seat while that is far ahead of its rate.
 // See journal/bugs/liars-pass-their-lanes.md.
 
-// meter takes a bundle that has come over the network for the first time. It counts as no more than its seat has paid to send it, so an honest
-// lane never gets ahead. An operator that catches up gets much at once, and so a lane owes no more than LaneQueue beyond its leeway.
+// meter counts a bundle against its lane's intake, when it first comes over the network. It counts no more than the
+// seat was charged for sending it, so an honest lane never gets ahead. An operator that catches up gets many bundles at
+// once, so the count stops at LaneQueue beyond the point at which the lane overruns.
 func (l *Lanes) meter(m *wire.Bundle) {
 	sess, class, size := l.session, classOf(m), m.Cost()
 	for _, r := range m.Updates { // The seat may not have had to check their signatures.
@@ -22,8 +23,9 @@ func (l *Lanes) meter(m *wire.Bundle) {
 	}
 }
 
-// overruns reports whether a bundle's lane is further ahead of its rate than all that its seat may have taken on. The bundle must then be
-// dropped. If it were queued, an admission controller would rely on it, and liars could keep it there for ever.
+// overruns reports whether a bundle's lane is more than Places ahead of its rate, which no honest seat can be. The
+// bundle must then be dropped. If it were queued, admission controllers would wait for it, and liars could keep it in
+// the queue for ever.
 func (l *Lanes) overruns(m *wire.Bundle) bool {
 	return l.session.Now < l.sharedRates[classOf(m)].lanes[m.Seat].intake.Next(l.session.Places)
 }

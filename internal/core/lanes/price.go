@@ -7,14 +7,16 @@ import (
 	"github.com/ark-registry/ark/seal"
 )
 
-// mustBePriced reports whether a bundle gets a receipt only if its key states a price. The executor never sees the bundle, so it takes one with no
-// price for updates, and would let it past the allowance, the opening time and the draw.
+// mustBePriced reports whether a bundle gets a receipt only if its key states a price. The executor sees only the key,
+// and takes a bundle with no price for updates. Unpriced claims would therefore get past the allowance, the opening
+// time and the draw.
 func (l *Lanes) mustBePriced(m *wire.Bundle) bool {
 	return classOf(m) == Claims && l.session.Roster.Rules.Rationed()
 }
 
-// isCut reports whether a priced bundle has an envelope that is not whole, for which the bundle is ignored. Without its commitments a misdealt
-// envelope takes a round of proofs. A window may hold hundreds of thousands, and they show only at its end, when a fine comes too late.
+// isCut reports whether a priced bundle has an envelope that is not whole. Such a bundle is ignored. A misdealt
+// envelope that is not whole takes a round of proofs, and a window may hold hundreds of thousands. They would show only
+// at its end, too late for a fine to help.
 func (l *Lanes) isCut(m *wire.Bundle) bool {
 	return m.Priced && !l.isWhole(m)
 }

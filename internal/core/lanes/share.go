@@ -23,11 +23,12 @@ func (f *flow) add(now time.Duration, cost int) {
 	f.cost += cost
 }
 
-// share returns the rate at which this operator serves a lane of claims.
+// share returns the rate at which this operator serves each lane of claims.
 //
-// Liars can always fill their lanes, and every claim of theirs costs each operator as much as an honest one. So once the shared rate
-// is three quarters used, or claims are late, no lane gets much more than the fifth busiest, for one of those five is honest. It gets half
-// of what the brake allows all the same, or a few busy seats could hold each other down.
+// Liars can always fill their lanes, and every claim of theirs costs each operator as much as an honest one. So once
+// the shared rate is three quarters used, or claims are late, no lane gets much more than the fifth busiest, since one
+// of those five is honest. A lane still gets half of what the brake allows, or a few busy honest seats could hold each
+// other down.
 func (l *Lanes) share() int {
 	sess := l.session
 	var flows [roster.MaxSeats]int

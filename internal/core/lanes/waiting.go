@@ -10,7 +10,7 @@ import (
 // A draw's window that protocol 4 has adjourned outlasts its epoch. Perhaps only five honest operators have good shares of an envelope that waits for it. If
 // one of the five dropped its bundle with the epoch, the window could never be opened, and the executor would stop for good.
 
-// Retain takes back, from the frames of any epoch, the bundles that wait for a draw.
+// Retain restores the bundles that wait for a draw, from the stored frames of any epoch.
 func (l *Lanes) Retain(frames []*signer.Frame) {
 	for _, f := range slices.Backward(frames) { // The seat may have dealt a bundle twice, and the last receipt is the one that was counted.
 		for _, m := range f.Bundles {
@@ -19,8 +19,9 @@ func (l *Lanes) Retain(frames []*signer.Frame) {
 	}
 }
 
-// retain takes a bundle of an earlier session, if it waits for a draw. It gets no new receipt, since it has been paid for. If the
-// operator had promised to keep it, that holds for as long as the executor counts the operator among its holders.
+// retain restores a bundle of an earlier session, if it waits for a draw. It gets no new receipt, since it has been
+// paid for. If the operator had promised to keep it, that promise holds for as long as the executor counts the operator
+// among its holders.
 func (l *Lanes) retain(hand *Hand, promised *promise) {
 	b := l.bundles[hand.Key()]
 	if b == nil || !b.Waits || b.own != nil {

@@ -16,13 +16,13 @@ const wholeFor = 10 * time.Minute
 
 // demands say which bundles must have whole envelopes.
 type demands struct {
-	// from and until bound this operator's demand on each lane. It is announced earlier, so that an honest seat hears
-	// of it in time.
+	// from and until say for what time this operator takes only whole envelopes from each lane. Its heartbeats announce
+	// that before from, so that an honest seat hears of it in time.
 	from, until [roster.MaxSeats]time.Duration
 	ofPeers     [roster.MaxSeats]roster.Set // the lanes that each peer has named
 }
 
-// demandWhole takes the seat of a lane that has brought a misdealt envelope.
+// demandWhole starts or extends the demand for whole envelopes from a seat whose lane has brought a misdealt one.
 func (l *Lanes) demandWhole(seat int) {
 	sess := l.session
 	if sess.Now >= l.demands.until[seat] {
@@ -60,7 +60,8 @@ func (l *Lanes) owesWhole(peer, seat int) bool {
 	return l.demands.ofPeers[peer].Has(seat) && l.demanding(seat) >= l.session.Size.OneHonest()
 }
 
-// copyFor returns a bundle in the form that a peer is owed, as far as this operator has that.
+// copyFor returns the copy of a bundle to send a peer: whole if the peer has demanded that and this operator has it so,
+// and otherwise cut short.
 func (l *Lanes) copyFor(peer int, b *Bundle) *wire.Bundle {
 	if l.owesWhole(peer, b.Seat) && l.isWhole(b.Hand.Bundle) {
 		return b.Hand.Bundle
@@ -68,8 +69,8 @@ func (l *Lanes) copyFor(peer int, b *Bundle) *wire.Bundle {
 	return b.Hand.CopyFor(peer)
 }
 
-// spurns reports whether a bundle has been cut, although its lane must bring whole envelopes. Nine must have asked for
-// those, so that an honest sender has heard five.
+// spurns reports whether a bundle must be dropped because its envelopes are not whole, although that has been demanded
+// of its lane. Nine operators must have demanded it, so that an honest sender is sure to have heard five.
 func (l *Lanes) spurns(m *wire.Bundle) bool { return l.spurnsAfter(m, 0) }
 
 func (l *Lanes) spurnsAfter(m *wire.Bundle, grace time.Duration) bool {
@@ -78,7 +79,8 @@ func (l *Lanes) spurnsAfter(m *wire.Bundle, grace time.Duration) bool {
 	return inForce && l.demanding(m.Seat) >= l.session.Size.Quorum() && !l.isWhole(m)
 }
 
-// spurnsCopy is spurns for a copy. The holders have nothing better of a bundle that they took before their own demands began.
+// spurnsCopy is spurns for a copy. It starts later, since the holders may have stored the bundle before their own
+// demands began, and then have no whole one.
 func (l *Lanes) spurnsCopy(m *wire.Bundle) bool { return l.spurnsAfter(m, l.session.Patience/2) }
 
 // sheds reports whether a bundle that waits for its receipt must be dropped, since it would be spurned if it came now. A liar
