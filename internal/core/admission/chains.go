@@ -6,15 +6,17 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// Liars can certify an update with only five honest operators. The other four then cannot check the name's next version, and a repair waits for
-// the log, which may stand still. So if a client's update has had no outcome from this seat's own bundle, the seat bundles the version before it
-// too. That costs the lane a fixed multiple of what the client has brought. See journal/bugs/next-version-in-a-standstill.md.
+// Liars can certify an update with only five honest operators. The other four then lack that version, so they cannot
+// check the name's next one, and a repair has to wait for the log, which may be stalled. So if a client's update has
+// had no outcome from this seat's own bundle, the seat bundles the version before it too. That costs the lane at most a
+// fixed multiple of what the client has brought. See journal/bugs/next-version-in-a-standstill.md.
 
 // chainTries is how often a client's update is bundled again for that reason. It takes two bundles: the first gets the
 // version before certified at all honest operators, and only in the second can they mark the update first.
 const chainTries = 2
 
-// mayLackItsPrev reports whether some peers may lack the record that a client's update follows, and the seat has a try left for that.
+// mayLackItsPrev reports whether some peers may lack the record that a client's update follows, and the seat may still
+// bundle that record.
 func (ac *Controller) mayLackItsPrev(it *item) bool {
 	r := it.update
 	return r != nil && len(it.tickets) > 0 && it.chained < chainTries && ac.parts.Marks.Endorsed(r.Prev) &&

@@ -33,8 +33,8 @@ type Client interface {
 	Source() Source
 }
 
-// Hedging is a Client whose writes another seat was given first. It is sent a notice in place of a certificate, unless
-// this seat has bundled the write. Otherwise five seats would each send it the same two kilobytes.
+// Hedging is a Client that has sent its writes to another seat first. It is sent a short notice in place of a
+// certificate, unless this seat has bundled the write. Otherwise five seats would each send it the same two kilobytes.
 type Hedging struct{ Client }
 
 // A Source is one sender, however many connections it has.

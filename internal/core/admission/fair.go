@@ -69,7 +69,7 @@ const handicap = savings / 8
 // mostSources bounds the memory of a queue. Beyond it, the queue forgets what idle sources have had.
 const mostSources = 1 << 17
 
-// end returns how much of the lane a line's source will have had once it is empty.
+// end returns how much of the lane a line's source will have used once the line is empty.
 func (l *line) end() int64 { return l.had + int64(l.cost) }
 
 // endOf is line.end for a source that may have no line.

@@ -99,8 +99,8 @@ func (ac *Controller) settle() {
 	ac.quotas.fit(allowance{rules.ClaimsPerDay, rules.ClaimsBurst, ex.Burst()}, ex.Savings(ac.world.Self))
 }
 
-// sponsored reports whether a write is a sponsor's claim. Those have places of their own, since a mob can fill
-// the public's with copies and spoilt envelopes, which cost it no allowance.
+// sponsored reports whether a write is a sponsor's claim. Sponsors' claims have places of their own at the seat. A mob
+// can fill the public's places with copies and spoilt envelopes, which cost it no allowance.
 func sponsored(source Source, class lanes.Class) bool {
 	_, is := source.(Sponsor)
 	return is && class == lanes.Claims

@@ -118,9 +118,10 @@ func (it *item) viaATwin() bool {
 	return it.envelope != nil && !slices.Equal(it.via.Bundle.Envelopes[it.via.Index], it.envelope.Envelope)
 }
 
-// keyOf returns the key of a client's envelope. That is its identity, by which bundles and verdicts name it. But the identity does not cover
-// the wrapped shares, so a liar that is handed an envelope can spoil those and rush it to the claimant's next seat. An envelope that differs
-// from the one which came first is therefore an item of its own, a twin, and is bundled too.
+// keyOf returns the key of a client's envelope. That is normally its identity, by which bundles and verdicts name it.
+// But the identity does not cover the wrapped shares, so a liar that is handed an envelope can spoil the shares and
+// rush its copy to the claimant's next seat. An envelope that differs from the first with its identity therefore
+// becomes an item of its own, called a twin, and is bundled too.
 func (ac *Controller) keyOf(e *seal.Hashed) record.Digest {
 	identity := e.Identity()
 	if first := ac.items.Get(identity); first != nil && first.envelope != nil && first.envelope.Digest() != e.Digest() && !first.settled && !first.entered {
@@ -291,7 +292,8 @@ func (ac *Controller) bundle(class lanes.Class) {
 	}
 	ac.sent = append(ac.sent, s)
 	ac.allowWaste(class, p.cost)
-	// Even the smallest bundles would fill the lane if they came every BundleEvery, and a peer that had fallen behind could never catch up.
+	// The next bundle waits until the lane has had time for this one. Even the smallest bundles would fill the lane if
+	// they came every BundleEvery, and a peer that had fallen behind could never catch up.
 	pause := ac.parts.Lanes.Time(class, p.cost)
 	if class == lanes.Updates { // Claims need no such pause, since Room stops the seat before a peer's backlog is that long.
 		pause = max(pause, w.BundleEvery*3/2)
@@ -367,7 +369,7 @@ func (ac *Controller) closing() bool {
 	return standing.Closing(ac.world.Size)
 }
 
-// holdsUpEpoch reports whether this operator must see an item settled before it can let the epoch end.
+// holdsUpEpoch reports whether this operator must see an item settled before it may let the epoch end.
 func (ac *Controller) holdsUpEpoch(it *item) bool {
 	return ac.closing() && ac.parts.Marks.Endorsed(it.digest)
 }

@@ -39,7 +39,8 @@ const (
 	// mostOwed caps a lane's debt, as a span of time at its full rate, so that an honest seat is soon trusted again
 	// after a mishap.
 	mostOwed = 5 * time.Second
-	// One in wasteShare of the writes that a seat bundles may be needless, which makes 1.2 bundles for each write.
+	// At most one in wasteShare of the writes that a seat bundles may be needless, which makes 1.2 bundles for each
+	// write.
 	wasteShare = 6
 	// benefitOfDoubt is how long after this seat would back a bundle's writes up it waits, before it blames that
 	// bundle's lane.

@@ -74,8 +74,9 @@ func (ac *Controller) pushOut(t *ticket) {
 	ac.close(t)
 }
 
-// enqueue has an item wait for this seat's lane, with each of its tickets in the line of its own source. If all waited in the line
-// of the first, a source with a long line could hold up any write that it has seen.
+// enqueue has an item wait for this seat's lane, with each of its tickets in the line of that ticket's source. If all
+// waited in the line of the first source, a source with a long line could hold up any write that it has seen, by
+// submitting it first.
 func (ac *Controller) enqueue(it *item) {
 	if it.queued = true; len(it.tickets) == 1 {
 		ac.join(it.tickets[0])

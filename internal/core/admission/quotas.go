@@ -143,8 +143,9 @@ func (q *quotas) fit(seat allowance, savings int) {
 	}
 }
 
-// longestReplay is how far, in seconds, a restart may take the executor's time back. The accounts wait for it to return, since they have
-// been filled for that time already. A longer step back is a correction of the agreed time.
+// longestReplay is how far, in seconds, a restart may take the executor's time back. The quotas' accounts wait for the
+// time to catch up, since they have already been filled for it. A longer step back is taken as a correction of the
+// agreed time.
 const longestReplay = 600
 
 // fill refills the accounts up to now, which is when the executor last refilled the seat's allowance. That is 0 until

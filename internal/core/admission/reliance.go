@@ -165,9 +165,10 @@ func (ac *Controller) mayBeQueued(b *lanes.Bundle) bool {
 // seat sent so much after it came has had its receipts.
 const overtakenBy = 50 * time.Millisecond
 
-// awaitsReceipts reports whether an honest peer's bundle could still lack nine receipts. Those take no longer to get
-// here than they would for a bundle that this seat had sent when the peer's came. So the seat goes by its own bundles,
-// and waits for longer exactly when receipts are late for everybody, and a backup would only add to the queue.
+// awaitsReceipts reports whether an honest peer's bundle could still lack nine receipts. They take no longer to get
+// here than they would for a bundle that this seat had sent when the peer's came. So the seat measures by its own
+// bundles. It thus waits longer exactly when receipts are late for everybody, when bundling the write again would only
+// add to the queue.
 func (ac *Controller) awaitsReceipts(b *lanes.Bundle) bool { return ac.awaitsReceiptsFor(b, 0) }
 
 func (ac *Controller) awaitsReceiptsFor(b *lanes.Bundle, longer time.Duration) bool {

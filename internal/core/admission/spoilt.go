@@ -7,8 +7,9 @@ import (
 	"github.com/ark-registry/ark/internal/net/wire"
 )
 
-// refuseSpoilt turns away those who have brought the envelopes of this seat's bundle that five operators have found bad. They are fined for that
-// refusal. Otherwise a mob could fill the lane, for free, with envelopes whose only good share is this seat's.
+// refuseSpoilt refuses the clients that have brought those envelopes of this seat's bundle which five operators have
+// found bad. Their sources are fined for that refusal. Otherwise a mob could fill the lane for free, with envelopes
+// whose only good share is this seat's.
 func (ac *Controller) refuseSpoilt(b *lanes.Bundle) {
 	for i := range b.Spoilt().Indexes() {
 		at := lanes.Item{Bundle: b, Index: i}

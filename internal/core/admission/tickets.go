@@ -105,7 +105,8 @@ func (ac *Controller) age() {
 // Waiting counts the clients' writes and watches that have no outcome yet.
 func (ac *Controller) Waiting() int { return ac.tickets.open }
 
-// A roll has the tickets that are open, oldest first. One that is closed leaves a gap, so that no other has to be read or moved.
+// A roll has the open tickets, oldest first. A ticket that is closed leaves a gap, so that no other has to be read or
+// moved.
 type roll struct {
 	list  []*ticket
 	first int // the number of the ticket that is, or was, at the head of the list

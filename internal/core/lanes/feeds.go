@@ -98,8 +98,9 @@ func (l *Lanes) Got(peer int, m *wire.Got) {
 	if at < 0 {
 		return
 	}
-	// This may answer an earlier sending of the bundle (Karn and Partridge, 1987). The peer would then seem near, and its true distance would
-	// pass for a queue for minutes. So a bundle that was sent again never sets the distance.
+	// If the bundle was sent again, this acknowledgement may be for the earlier sending (Karn and Partridge, 1987). The
+	// peer would then seem nearer than it is, and for minutes its true distance would be taken for a queue. So a bundle
+	// that was sent again never sets the distance.
 	took := max(sess.Came()-f.flight[at].sent-time.Duration(m.Held)*time.Millisecond, 1)
 	if !f.flight[at].again || f.trips.distance > 0 && took >= f.trips.distance {
 		f.trips.add(sess.Now, took)
@@ -116,7 +117,7 @@ func (l *Lanes) Got(peer int, m *wire.Got) {
 	// some other cause.
 	least := l.narrowest()
 	haste := min(float64(f.trips.distance+aim)/float64(max(f.trips.distance+queue, 1)), 2)
-	// With next to no queue it doubles instead, so that a link which has mended is soon used again.
+	// With next to no queue the window doubles instead, so that a link which has recovered is soon fully used again.
 	if landed := f.land(at + 1); queue < aim/3 && sess.Now > f.queuedAt+f.trips.distance+sess.QueueAim {
 		window, f.pace = window+landed, world.Pace{}
 	} else {
@@ -185,8 +186,8 @@ func (l *Lanes) deal(peer int, b *Bundle) {
 	}
 }
 
-// isOnItsWay reports whether a peer that asks for a bundle is about to get it at first hand. If the bundle waits and needs no more receipts,
-// it is taken out of the feed instead, and a copy goes in its place.
+// isOnItsWay reports whether a peer that asks for a bundle is about to get it through its feed anyway. If the bundle is
+// still waiting in the feed and needs no more receipts, it is taken out of the feed instead, and a copy is sent.
 func (l *Lanes) isOnItsWay(peer int, b *Bundle) bool {
 	f := &l.feeds[peer]
 	at := slices.IndexFunc(f.waiting, func(u unsent) bool { return u.Bundle == b })

@@ -8,8 +8,9 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// holdups is what an operator knows of the feeds that are behind: which of its own the admission controller must wait for, and whether those of its
-// peers are held up by its link. A liar can always let its own feed fall behind, so a feed counts only as far as a quorum needs it.
+// holdups is what an operator knows of the feeds that are behind. It says which of the operator's own feeds the
+// admission controller must wait for, and whether its peers' feeds are held up by its link. A liar can always let the
+// feed to it fall behind, so a feed counts only if a quorum needs it.
 type holdups struct {
 	// gauges time each peer's receipts for this seat's bundles, and ninth times the ninth receipt of each bundle. Liars
 	// can make the ninth sooner, but no later than some honest operator's. The distance of ninth is that of the
@@ -93,7 +94,7 @@ func (l *Lanes) Jammed() (peers roster.Set) {
 	return peers
 }
 
-// isJammed reports whether so many peers find this operator's link full that several of them are honest.
+// isJammed reports whether so many peers say that this operator's link is full that several of them must be honest.
 func (l *Lanes) isJammed() bool {
 	return l.jammed.Len() >= max(l.session.Size.Quorum()-2, l.session.Size.OneHonest())
 }

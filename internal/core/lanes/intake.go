@@ -5,10 +5,11 @@ import (
 	"github.com/ark-registry/ark/internal/net/wire"
 )
 
-// Beside four liars a bundle needs only five of the nine honest operators. If each of those metered only what it gave receipts for, liars who
-// showed each bundle to another five would get 9/5 of their lane's rate. But all that is due comes to every operator, as a copy if need be.
-// So each also meters all that comes by a lane, and takes no more from its seat while that is far ahead of its rate.
-// See journal/bugs/liars-pass-their-lanes.md.
+// With the receipts of four liars, a bundle needs only five of the nine honest operators. If each operator metered only
+// what it gave receipts for, liars who showed each bundle to a different five would get 9/5 of their lane's rate. But
+// every bundle that is due reaches every operator, as a copy if need be. So each operator also meters all that comes by
+// a lane, and takes no more from that lane's seat while it is far ahead of its rate. See
+// journal/bugs/liars-pass-their-lanes.md.
 
 // meter counts a bundle against its lane's intake, when it first comes over the network. It counts no more than the
 // seat was charged for sending it, so an honest lane never gets ahead. An operator that catches up gets many bundles at

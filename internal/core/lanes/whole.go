@@ -8,8 +8,9 @@ import (
 )
 
 // A slip is half the size of a whole envelope, but with slips a misdealt envelope holds its block up for a round of
-// proofs, and a liar could put one in every block. So once a lane has brought one, the operator takes only whole
-// envelopes from it for a while. Those show by themselves whose share is false. See journal/whole-envelopes.md.
+// proofs, and a liar could put one in every block. So once a lane has brought a misdealt envelope, the operator takes
+// only whole envelopes from it for a while. A whole envelope shows by itself whose share is false. See
+// journal/whole-envelopes.md.
 
 // wholeFor is how long a lane's envelopes must be whole after it has brought a misdealt one.
 const wholeFor = 10 * time.Minute
@@ -54,8 +55,8 @@ func (l *Lanes) demanding(seat int) (count int) {
 	return count
 }
 
-// owesWhole reports whether a peer is to be sent whole envelopes from a lane. They are twice the size of slips, and liars
-// could demand them for nothing. So five must ask, of whom one is honest.
+// owesWhole reports whether a peer is to be sent whole envelopes from a lane. They are twice the size of slips, and
+// liars could demand them for no reason. So five seats must ask, at least one of which is honest.
 func (l *Lanes) owesWhole(peer, seat int) bool {
 	return l.demands.ofPeers[peer].Has(seat) && l.demanding(seat) >= l.session.Size.OneHonest()
 }
