@@ -27,10 +27,15 @@ func expectSecondariesOutlast(t *testing.T, rounds ...[]write) {
 	cluster, key, saved := inproc.Start(t, inproc.Options{}), record.GenerateKey(), new(sync.Map)
 	c, cfg := cluster.Client(), local(t, cluster, addr)
 	// The data is signed as it is. The client's own calls would refuse a mangled address, or a reference to a name that has no owner yet.
+	// So no name server has a pin, and one in another name is served only if that name was claimed in format 1.
 	save := func(name, data string) {
 		last, _ := saved.Load(name)
 		prev, _ := last.(*record.Record)
-		next := record.After(name+record.Suffix, prev, record.Format2)
+		format := record.Format2
+		if prev == nil {
+			format = record.Format1
+		}
+		next := record.After(name+record.Suffix, prev, format)
 		next.Owner, next.Data = record.Sole(key.Public()), []byte(data)
 		saved.Store(name, must(c.SaveAfter(t.Context(), prev, must(next.Sign(c.Verifier().ID(), prev, key)))).Certified.Record)
 	}
