@@ -147,7 +147,7 @@ func (w *walker) message() (entries int, err error) {
 	return entries, err
 }
 
-// record pays for the names and lists in a record, and returns the offset after it.
+// record counts the memory of the names and lists in a record, and returns the offset after it.
 func (w *walker) record(at int) (end int, err error) {
 	recordAt := at
 	if at, err = w.name(at); err != nil {
@@ -178,7 +178,8 @@ func (w *walker) record(at int) (end int, err error) {
 	return end, err
 }
 
-// name pays for the text of a name, and returns the offset after it. Each pointer costs a byte as well, which ends any loop.
+// name counts the memory of a name's text, and returns the offset after it. Each pointer counts as a byte as well, so a
+// loop of pointers runs out of memory allowed.
 func (w *walker) name(at int) (end int, err error) {
 	for ; w.memoryLeft > 0; w.memoryLeft-- {
 		if at >= len(w.packet) {
@@ -264,7 +265,8 @@ func namesIn(rrtype uint16, data []byte) (offset, names int) {
 	return 0, 0
 }
 
-// itemsIn returns at least as many items as the lists in a record's data have. It knows every type in which the library makes a list.
+// itemsIn returns an upper bound on the items in the lists of a record's data. It knows every type in which the library
+// makes a list.
 func itemsIn(rrtype uint16, data []byte) (items int) {
 	switch rrtype {
 	case dns.TypeTXT, dns.TypeSPF, dns.TypeAVC, dns.TypeNINFO, dns.TypeRESINFO:

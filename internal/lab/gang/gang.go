@@ -1,7 +1,9 @@
-// Package gang holds the lab's determined liars: those who work to an aim, with their seats, their mirrors and a mob of
-// anonymous addresses, and who leave no evidence. journal/third-liars.md says what each aim achieves.
+// Package gang holds the lab's determined liars. They work to an aim, such as delaying or stealing claims, with their
+// seats, their mirrors and a mob of anonymous addresses, and they leave no evidence. journal/third-liars.md says what
+// each aim achieves.
 //
-// An aim is a list of moves, and aims.go has the lists. A move is a liar.Trick, or something that the member does unprompted:
+// An aim is a list of moves, and aims.go has the lists. A move is a liar.Trick, or something that a member of the gang
+// does unprompted:
 //
 //	silence.go  helping with nothing but the gang's own bundles
 //	lanes.go    what the gang bundles, and who gets it
@@ -15,7 +17,8 @@
 //	reads.go    spoiling lookups
 //	mob.go      what anonymous addresses can do
 //
-// The members need no channel to collude but their seats' own links. Each works out the same targets from the list of liars.
+// The members need no channel to collude but their seats' own links. Each works out the same targets from the list of
+// liars.
 package gang
 
 import (
@@ -32,16 +35,16 @@ import (
 	"github.com/ark-registry/ark/roster"
 )
 
-// Config is all that one member knows. Its Behaviours may mix aims with those of package liar. A standalone mirror and a
-// mob without an operator both have the Seat -1.
+// Config is all that one member of the gang knows. Its Behaviours may mix aims with those of package liar. Seat is -1
+// for a standalone mirror, and for a mob without an operator.
 type Config struct {
 	liar.Config
 	// Members is how many share the work in this shard, and Place is this one's number among them, from 0.
 	Place, Members int
 	// Mob has a dialer for each anonymous address that this member commands.
 	Mob []transport.DialFunc
-	// Floods, unless it is 0, multiplies all that does not follow the rates of the lanes: the connections that the mob holds, its
-	// forgeries, watches and lookups, and the litter in the seat's reports.
+	// Floods, unless it is 0, multiplies the attacks whose size does not follow from the rates of the lanes: the
+	// connections that the mob holds, its forgeries, watches and lookups, and the false receipts in the seat's reports.
 	Floods float64
 	// Stake is how many claims of its own the member enters in each race that it rigs.
 	Stake int
@@ -65,7 +68,7 @@ type Member struct {
 	end context.CancelFunc // nil until the attack starts
 }
 
-// A player is a member as one of its moves sees it.
+// A player is a member of the gang, as one of its moves sees it.
 type player struct {
 	*Member
 	lies  atomic.Uint64
@@ -174,8 +177,8 @@ func (m *Member) nearest(count, to int) (seats roster.Set) {
 // needed is how many honest operators make a quorum with the members.
 func (m *Member) needed() int { return m.roster().Size().Quorum() - m.cfg.Members }
 
-// favoured returns so many honest operators, the same for every member. The rest are the farthest from the gang's first seat, and
-// are left to learn everything at second hand.
+// favoured returns so many honest operators, the same for every member. The gang serves only those. The rest are the
+// farthest from the gang's first seat, and must learn everything from their peers.
 func (m *Member) favoured(count int) roster.Set {
 	for first := range (m.roster().Size().All() &^ m.Honest()).Seats() {
 		return m.nearest(count, first)
