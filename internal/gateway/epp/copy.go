@@ -135,6 +135,9 @@ func (r *replica) replaceBy(other *replica) error {
 		r.close,
 		func() error { return os.RemoveAll(staging) },
 		func() error { return files.MakeDir(staging) },
+		// Pebble gives a checkpoint an empty manifest, unless the database has added to its own since it was opened.
+		// It has not if it had no log to replay, as after a kill during its start. A flush adds to it.
+		other.Flush,
 		func() error { return other.Checkpoint(fresh, pebble.WithFlushedWAL()) },
 		func() error { return os.Chmod(fresh, 0o700) },
 		func() error { return os.Rename(r.path, filepath.Join(staging, "replaced")) },

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/gateway/epp"
 	"github.com/ark-registry/ark/internal/gateway/epp/epptest"
@@ -35,6 +37,22 @@ func TestContactsAndMessagesOutliveEitherDisk(t *testing.T) {
 		r.want(1000, domain("info", "shop.ark", ""), "registrant=ada")
 		r.want(1301, epptest.Command(`<poll op="req"/>`), "msgQ@id="+message)
 	}
+}
+
+// As it opens, Pebble moves its log into a table, and only then begins a new log. A kill in between leaves it none to replay.
+func TestAStoreIsCopiedAfterAKillDuringItsStart(t *testing.T) {
+	r := newRegistrar(t)
+	r.want(1000, epptest.NewContact("ada"))
+	first := filepath.Join(r.Dir, "objects")
+	r.restart(func() {
+		must(0, must(pebble.Open(first, &pebble.Options{})).Close())
+		for _, log := range must(filepath.Glob(filepath.Join(first, "*.log"))) {
+			must(0, os.Remove(log))
+		}
+		must(0, os.RemoveAll(r.cfg.Copy))
+	})
+	r.restart(func() { must(0, os.RemoveAll(first)) })
+	r.want(1000, contact("info", "ada", ""))
 }
 
 func TestAnotherGatewaysCopyIsNeitherUsedNorReplaced(t *testing.T) {
