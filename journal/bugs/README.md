@@ -84,6 +84,7 @@ These are in the order of their names.
 | [epp-buries-its-write-to-a-plan](epp-buries-its-write-to-a-plan.md) | After a rescue, an EPP update ended the gateway's own write to a left-out plan |
 | [epp-code-is-a-public-key](epp-code-is-a-public-key.md) | A transfer code that was long but not random could be guessed offline |
 | [epp-contacts-only-on-one-disk](epp-contacts-only-on-one-disk.md) | An EPP gateway's lost disk lost its contacts and messages |
+| [epp-copy-has-no-manifest](epp-copy-has-no-manifest.md) | After a kill during its start, an EPP gateway made a copy that did not open |
 | [epp-dead-shard-stops-deletes](epp-dead-shard-stops-deletes.md) | While one shard was down, every EPP delete got 2400 |
 | [epp-delete-after-a-cut-misses-a-server](epp-delete-after-a-cut-misses-a-server.md) | As an EPP gateway's network returned, a delete released a name in which another had its server |
 | [epp-delete-beside-a-paused-shard](epp-delete-beside-a-paused-shard.md) | An EPP delete missed a name server in a shard that had stopped answering |
