@@ -42,6 +42,7 @@ The three libraries were installed from a git URL, with `go get`, `npm install` 
 | Tried | Result |
 |---|---|
 | Twelve commands in a row with one `--job`, over three tenures of a name, from two homes at once, with SIGKILL at random and old commands run again | In 560 steps with 797 kills, each change was made once, and each run was told its version. |
+| A mirror of 95d457b7, killed four times at random during its first starts | It served a stored name in all 35 tries. |
 | Six Go calls that claim one released name at once, 20 times | One winner each time |
 | Ways to revive a lapsed name server: another spelling or TTL, `TYPE2`, a bulk round trip, a draft, a transfer, a manager, `ark protect`, the page, and EPP's holds, codes and plans | None did. |
 | 201,400 texts, mutated from the tests, through the parsers of both releases | An owner's records, their export and their references were the same for all. With a manager 75 differed. The six that were read were listed changes. |
