@@ -27,7 +27,9 @@ type Forwarder interface {
 	Checkpoint(ctx context.Context, shard int) (*cert.CertifiedCheckpoint, error)
 	// Horizon looks up a shard's crowd.Horizon, with a nonce that somebody else drew.
 	Horizon(ctx context.Context, shard int, nonce [16]byte) (*cert.Answer, error)
-	// Subtrees returns the first part of each of the first branches, as of a checkpoint from floor on. With no branch, it returns only a checkpoint.
+	// Subtrees lists the hashes of the names in some branches of the tree, as of a checkpoint numbered floor or higher. A
+	// reply is bounded, so it may leave out the last branches, and give only the start of a large one. With no branch, it
+	// returns only a checkpoint.
 	Subtrees(ctx context.Context, shard int, branches []crowd.Branch, floor uint64) (*cert.CertifiedCheckpoint, []crowd.Subtree, error)
 	// LookupBatch looks up at most MaxBatch different names, with a nonce that somebody else drew. Each has an item in one of the proofs, or
 	// else there is an error. It waits for all the lookups even if ctx is cancelled, so a bound on the calls is a bound on the lookups.

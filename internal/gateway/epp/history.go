@@ -31,12 +31,12 @@ func endsStay(r, next *record.Record, isOurs func(*record.Record) bool) bool {
 	return !isByFirstKey && next.Held() && r.Owner.Keys[0] != next.Owner.Keys[0] && !(isOurs(r) && isOurs(next))
 }
 
-// hasReturned reports whether a name was given away and has come back, which begins a new stay. walked has its
-// versions, newest first, and the oldest is the one before it left.
+// hasReturned reports whether a name was given away and has come back, which makes it a new EPP domain. walked
+// has its versions, newest first, and the oldest is the one before it left.
 //
 // It counts only if the other owner changed the data, since a name that comes back as it left may have been part of a
-// change of key that was called off. Nor does it count if that owner wrote one of the registrar's notes, which shows
-// the key to be the registrar's.
+// change of key that was called off. Nor does it count if that owner wrote a memo as this gateway does (see note),
+// which shows the key to be the registrar's.
 func (s *Server) hasReturned(walked []*record.Record, isAway func(*record.Record) bool) bool {
 	left := len(walked) - 1
 	for i, r := range slices.Backward(walked[:left]) {

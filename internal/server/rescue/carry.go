@@ -220,7 +220,8 @@ func (ch *choice) carry(r *record.Record, rivals []*candidate) {
 	}
 }
 
-// newest returns the newest record of a name that is kept or carried over so far, or nil.
+// newest returns the record that a name would have if the plan ended here, or nil. That is the last one that the plan has
+// chosen for the name, or else the ledger's.
 func (c *candidates) newest(name record.NameHash, ch *choice) (*record.Record, error) {
 	if current := c.v.Roster().Record; name == current.Slot().Name {
 		return current, nil

@@ -70,8 +70,8 @@ func (g generation) reload() error {
 // roomIn is replaced in a test.
 var roomIn = disk.RoomIn
 
-// fitsTwice reports whether the disk has room for a copy of the file. A mark cannot be undone, so marking a file that
-// could not be copied would shut everybody out, even after the sleeper had woken.
+// fitsTwice reports whether the disk has room for a copy of the file. A file is abandoned for good, so to abandon one
+// that could not be copied would shut everybody out, even after the suspended process that locks it had woken.
 func (g generation) fitsTwice() bool {
 	dir, err := os.Open(g.dir)
 	if err != nil {

@@ -39,8 +39,8 @@ func (t *Tree) Queue(entries []Entry) {
 	})
 }
 
-// Covers reports whether the image of an entry's part was written after that entry, which therefore need not be loaded.
-// It looks only at the entry's name and place.
+// Covers reports whether an entry need not be loaded, because the tree's file for that name (its image) was written later
+// and so takes account of it. It looks only at the entry's name and its place in the ledger.
 func (t *Tree) Covers(e *Entry) bool {
 	im := t.partOf(&e.Slot.Name).image
 	return im != nil && e.Place < im.Mark.Place
