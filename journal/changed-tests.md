@@ -1470,3 +1470,17 @@ Of the 39, 34 have a successor, or tested something that is gone. Four are back 
 | `TestAttackByASecondEndAtTheNumberOfALaterEpoch` | Not restored. It began its later epoch by a rejoin, which no longer ends one. With a change of the rules instead it passed, but also without its guard. `TestAttackByASecondEndForAnOperatorThatHasJustBegun` judges that guard's mutation |
 
 Another model read ec2c7cb0, which has those mends. It only adds demands, with one exception: where a queue must show, the longest reading of a second is easier to meet than the last. The gauge's test now demands both.
+
+## A second reader of the last commits
+
+A model that had written none of these read each change, and planted faults where the table says so. Hardware: 2 of 32 shared vCPUs.
+
+| Change | Verdict |
+|---|---|
+| ec2c7cb0: the wide judge doubts a date in the future | Stricter. It adds one condition and two lies. The judge's test fails without that condition, or without the comparison of the two readings' lengths |
+| ec2c7cb0: one more latency in each test of hedging | Stricter. The old cases stay. The new ones fail if a claim is slow only after 1,700 ms, or an update after 1,000 |
+| 608d95ab: three restored tests | They only add. Each fails without its guard: the rescue's number in `Thaws`, the frozen slot in a plan, and the pin of an `$INCLUDE` line |
+| 28450c19: the referee counts a commit that travels only in a decision | As strict. It counts only commits that an honest sender has on its disk, as it already did for one that sends shares. Hostile seed 7201083 fails before it and passes after. The mutation "deciding on prepares" is still caught, by that very check |
+| 9002f2a1: the aim `clog` also begs for copies | Harder. No move is dropped, and no earlier workload has that aim. Read, and not run |
+| f8e18cc2: the primary's hostile test claims its names in format 1 | As strict. The data, the seed and the demands are the same, and the secondaries get more delegations. That an unpinned server in a name of format 2 is left out is the protocol's rule, which `TestADraftedNameServerDoesNotPassToTheNextClaimOfItsName` guards. Read, and not run |
+| 700bddd5, 6eac5f6c, 618c0f82 | They only add tests |

@@ -72,3 +72,24 @@ It then ran 13 operators of one shard as separate processes, installed under `--
 | Amend an upgraded registry to revision 3 | That works, but `ark status` suggested only the next revision, which may be 2. It now names 3 |
 
 The rewrite had also dropped some facts that still hold, and they are back. Among them: a party counts as faulty until it has moved to its new address, a rescue's signature cannot be taken back, a retried claim can undo a release, and a registrar's plans must move with its key.
+
+## A newcomer's count of comments and paragraphs
+
+A tester, a model that had not seen the code, read the README, the page of words and ARCHITECTURE.md. At 6eac5f6c and with Python's seed 9541, it then drew 30 of the 12,607 comments that have eight words or more, from Go files that are not tests or experiments. It also drew 10 of the 748 such paragraphs in docs/, without performance.md. It saw each comment with about six lines of code, and each paragraph under its headings.
+
+| | Understood at first reading | What stopped it in the others |
+|---|--:|---|
+| Comments | 20 of 30 | Nine had a word that the glossary lacks, and that is explained elsewhere in the code: carried over, image and part, slow, stay, upstream, patient, branch, sleeper, fleet. One gave the reason for a rule, but not the rule |
+| Paragraphs | 8 of 10 | One gave two exceptions without saying to what. One began with "Neither", and used "retired" and "rescued" of a file |
+
+Those twelve have been reworded. That does not change the counts, which are a sample of the rest.
+
+### Adding a field by the documents
+
+The same tester followed CONTRIBUTING.md to add a contact address to the record, as extension 3. It took two accessors and three lines in the commands' view of a record. A Go client wrote the field, it survived a `Set`, and both `Lookup` and `ark lookup` showed it. No operator or verifier had to change. The code was not kept.
+
+| What misled it | What is true |
+|---|---|
+| The steps ended with the write, so its test failed at `ark lookup` | No command shows an extension by itself. The steps now say where to add it, and which harness to test it with |
+| "Whoever sets the extensions must also call `zonetext.Pin`" | That package is internal, so other modules cannot. They have `Client.Complete`, which then pinned nothing in such a draft. That was a bug |
+| The steps sent the record with `SubmitAfter` | That gives up when the operators are overloaded. `SaveAfter` waits |
