@@ -34,7 +34,8 @@ func TestAJobTellsApartChangesWithTheSameArguments(t *testing.T) {
 	u := clitest.NewLoneUser(t)
 	u.Want(exit.OK, "claim", "shop", "@ A 192.0.2.1", "mail A 192.0.2.2")
 	old, next := dnstest.NewIdentity(t, "shop.ark", nil), dnstest.NewIdentity(t, "shop.ark", nil)
-	file := u.File("site.crt")
+	file, zone := u.File("site.crt"), u.File("shop.zone")
+	writeText(zone, "www CNAME example.com\n") // It gets a final dot, unless it is raw.
 	steps := []struct{ certificate, editor, command string }{
 		{old.CertPath, "", "pin shop " + file},
 		{next.CertPath, "", "pin shop " + file + " --next"},
@@ -43,6 +44,8 @@ func TestAJobTellsApartChangesWithTheSameArguments(t *testing.T) {
 		{next.CertPath, "", "pin shop " + file + " --host mail --port 25"},
 		{next.CertPath, "sed -i s/192.0.2.1/192.0.2.3/", "edit shop"},
 		{next.CertPath, "sed -i s/192.0.2.2/192.0.2.4/", "edit shop"},
+		{next.CertPath, "", "set shop --force --file " + zone},
+		{next.CertPath, "", "set shop --force --file " + zone + " --raw"},
 	}
 	for _, home := range []*clitest.User{u, u.Elsewhere()} {
 		for i, step := range steps {

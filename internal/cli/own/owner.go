@@ -2,6 +2,7 @@ package own
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"slices"
 	"time"
@@ -72,6 +73,10 @@ func (f *dataFlags) register(cmd *cobra.Command) {
 	cmd.MarkFlagsMutuallyExclusive("file", "import")
 }
 
+// given returns change.given, once the data has been read. The same text makes other data if it is raw, since it is
+// then not mended.
+func (f *dataFlags) given() []byte { return fmt.Appendf(nil, "%q %t", f.inFile, f.raw) }
+
 // claimFlags describe a first record.
 type claimFlags struct {
 	writeFlags
@@ -94,7 +99,7 @@ func (a *App) claimChange(f *claimFlags, args []string) (ch change, err error) {
 	if err != nil {
 		return ch, err
 	}
-	ch.given = f.inFile
+	ch.given = f.given()
 	signers, err := a.signers(&f.writeFlags)
 	if err != nil {
 		return ch, err
@@ -192,7 +197,7 @@ func (a *App) SetCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if ch.given = data.inFile; !empty && data.file != os.DevNull { // Nobody names /dev/null by accident, so it is as good as --empty.
+			if ch.given = data.given(); !empty && data.file != os.DevNull { // Nobody names /dev/null by accident, so it is as good as --empty.
 				ch.check = func(from *record.Record) error { return checkNotErased(from, ch.Data, &data) }
 			}
 			return a.write(cmd.Context(), &f, ch)
