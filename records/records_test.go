@@ -85,6 +85,35 @@ func TestADraftedNameServerDoesNotPassToTheNextClaimOfItsName(t *testing.T) {
 	})
 }
 
+func TestADraftWithAnExtensionOfItsOwnIsPinnedToo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, c, key := t.Context(), inproc.StartSimulated(t, inproc.Options{}).Client(), record.GenerateKey()
+		me := record.Sole(key.Public())
+		for _, host := range []string{"one", "two"} {
+			must(c.Claim(ctx, host, me, nil, key))
+		}
+		expect := func(saved *client.Outcome, servers int) *record.Record {
+			r := saved.Certified.Record
+			if got := must(records.NewReader(c).Lookup(ctx, r.Name)); len(got) != servers || r.Extensions.Get(7) == nil {
+				t.Errorf("version %d has the records %v, and the extensions %v", r.Version, got, r.Extensions)
+			}
+			return r
+		}
+
+		draft := must(client.DraftClaim("shop", nil, me, []byte("@ NS ns.one.ark.")))
+		draft.Extensions = draft.Extensions.With(7, []byte("claimed"))
+		shop := expect(must(c.Save(ctx, must(must(c.Complete(ctx, nil, draft)).Sign(c.Verifier().ID(), nil, key)))), 1)
+
+		draft = must(client.DraftSet(shop, []byte("@ NS ns.one.ark.\n@ NS ns.two.ark.")))
+		draft.Extensions = draft.Extensions.With(7, []byte("changed"))
+		shop = expect(must(c.SignAndSave(ctx, shop, draft, key)), 2)
+
+		draft = must(client.DraftSet(shop, shop.Data))
+		draft.Extensions = record.Extensions{{Tag: 7, Value: []byte("in place of all")}}
+		expect(must(c.SignAndSave(ctx, shop, draft, key)), 2)
+	})
+}
+
 func must[T any](value T, err error) T {
 	if err != nil {
 		panic(err)

@@ -1,6 +1,7 @@
 package zonetext
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"maps"
@@ -34,6 +35,13 @@ func ListedPin(r *record.Record, target string) record.Tenure {
 // share, so that the server does not pass to a later claim.
 func ServerPin(r *record.Record, target string) record.Tenure {
 	return cmp.Or(ListedPin(r, target), record.Format1Tenure())
+}
+
+// HasNewPins reports whether a draft's extensions list pins that are not those of the version before. Other extensions
+// do not count, or a program that sets one would get no pin for a new name server, which would then not be served.
+func HasNewPins(draft, before record.Extensions) bool {
+	pins := draft.Get(pinsTag)
+	return len(pins) > 0 && !bytes.Equal(pins, before.Get(pinsTag))
 }
 
 type pin struct {

@@ -38,10 +38,10 @@ func (wr *Writer) newestFormat(ctx context.Context) (_ record.Format, err error)
 
 // complete makes the version after from, in the registry's format. Wanted gives the name, the state that the name is to
 // have, and perhaps a claim's Since and the request's id, which is otherwise random. References are pinned, unless the
-// caller has changed the extensions.
+// caller has done that already.
 func (wr *Writer) complete(ctx context.Context, wanted record.Content, from *record.Record) (record.Content, error) {
 	next := record.After(wanted.Name, from, wr.Verifier.Roster().Rules.RecordFormat())
-	isPinned := !wanted.Extensions.Equal(next.Extensions)
+	isPinned := zonetext.HasNewPins(wanted.Extensions, next.Extensions)
 	next.Owner, next.Data, next.Memo, next.Extensions = wanted.Owner, wanted.Data, wanted.Memo, wanted.Extensions
 	if !isPinned {
 		if err := wr.pin(ctx, &next, from); err != nil {
