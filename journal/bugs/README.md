@@ -68,6 +68,7 @@ These are in the order of their names.
 | [dns-memory-adds-up](dns-memory-adds-up.md) | A DNS gateway's bounds on memory added up to more than it is told to have |
 | [doh-large-answer-has-no-length](doh-large-answer-has-no-length.md) | `dig +https` got no answer that was over 4 kB |
 | [draft-delegates-to-a-free-name](draft-delegates-to-a-free-name.md) | A draft could delegate to a name server in a name that anybody could claim |
+| [draft-with-an-extension-is-not-pinned](draft-with-an-extension-is-not-pinned.md) | A Go program's draft got no pins if it had an extension of its own |
 | [drafted-server-passes-to-a-stranger](drafted-server-passes-to-a-stranger.md) | A name server in a Go program's draft passed to a stranger |
 | [draw-hides-the-need-for-a-vouch](draw-hides-the-need-for-a-vouch.md) | Nobody was asked for the vouch that a draw's window waited for |
 | [draw-window-lengthened](draw-window-lengthened.md) | The test of a change of roster during draws had been given a longer window |
@@ -173,6 +174,7 @@ These are in the order of their names.
 | [increment-omits-included-records](increment-omits-included-records.md) | A secondary that changed primaries could lack a manager's records |
 | [index-takes-the-ledgers-room](index-takes-the-ledgers-room.md) | A mirror's index of keys could take the room that its next checkpoint needed |
 | [job-claim-refused-after-a-release](job-claim-refused-after-a-release.md) | A repeated `ark claim --job` was refused once its name server's name had been released |
+| [job-ignores-raw](job-ignores-raw.md) | `ark set --raw --job` said "Saved" and left the mended text |
 | [job-never-succeeds-after-a-rescue](job-never-succeeds-after-a-rescue.md) | After a rescue, a repeated job exited with 9 for good |
 | [job-stalls-behind-a-down-shard](job-stalls-behind-a-down-shard.md) | With one shard down, a large job left rows of the other undone |
 | [job-stays-retired-on-a-busy-name](job-stays-retired-on-a-busy-name.md) | After a rescue, a repeated job still exited with 9 if a row's name had over 16 later versions |
