@@ -236,6 +236,7 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [last-check](last-check.md) | why two plans had broken timed promises, new seeds of the simulator, and the check of the final code |
 | [testers](testers.md) | what testers found on the real system, and what they ran |
 | [users-check-of-protocol-5](users-check-of-protocol-5.md) | upgrading from 95d457b7, installing, and using the new parts together |
+| [check-of-late-fixes](check-of-late-fixes.md) | pins, jobs, boots and bills across an upgrade, and a test that only looked flaky |
 | [runbook-walks](runbook-walks.md) | random walks through rescues, bases, archives, budgets and revisions, on real processes |
 | [bugs](bugs.md) | what was wrong in the earlier builds, and what found it |
 | [missed](missed.md) | why all of those checks missed what a review then found |

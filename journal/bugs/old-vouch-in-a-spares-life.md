@@ -13,7 +13,7 @@
 
 The simulator's storms had assumed both away: a spare's start took the vouch back, and gave the spare another boot. The server did neither. The case was not staged on real processes, where an honest peer that has heard the spare stops the first machine before it votes.
 
-**The fix.** A vouch ends when the operator ceases to be proven. The name of a boot also covers the directory of the notes in memory, and is random where there are none. A restart that keeps its note keeps both its name and its right to vote, so no procedure needs a further vouch.
+**The fix.** A vouch ends when the operator ceases to be proven. The name of a boot also covers the directory of the notes in memory, and is random where there are none. A restart that keeps its note keeps both its name and its right to vote, so no procedure needs a further vouch, except [an upgrade in the middle of a rejoin](../check-of-late-fixes.md#an-upgrade-in-the-middle-of-a-rejoin).
 
 **What is left.** A vouch must stay true until the operator has been let in. Whoever vouches, and starts a spare before then, has made it false.
 
