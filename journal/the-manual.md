@@ -91,5 +91,5 @@ The same tester followed CONTRIBUTING.md to add a contact address to the record,
 | What misled it | What is true |
 |---|---|
 | The steps ended with the write, so its test failed at `ark lookup` | No command shows an extension by itself. The steps now say where to add it, and which harness to test it with |
-| "Whoever sets the extensions must also call `zonetext.Pin`" | That package is internal, so other modules cannot. They have `Client.Complete`, which then pinned nothing in such a draft. That was a bug |
-| The steps sent the record with `SubmitAfter` | That gives up when the operators are overloaded. `SaveAfter` waits |
+| "Whoever sets the extensions must also call `zonetext.Pin`" | That package is internal, so other modules cannot. They have `Client.Complete`, which [pinned nothing in such a draft](bugs/draft-with-an-extension-is-not-pinned.md). That is fixed |
+| The steps sent the record with `SubmitAfter` | That gives up when the operators are overloaded. The steps now use `SignAndSave` |
