@@ -2,7 +2,7 @@
 
 A tester, a model that wrote none of the code, listed what has changed in the promises since 95d457b7. It then recorded what clients sent and got back while real processes failed, and held the record against the promises.
 
-**Within the promises, no saved write was lost and no answer was wrong.** One bug was found, in the bills, and is fixed. Beside four determined liars, a power cut under a full load left claims unserved for over a minute.
+**Within the promises, no saved write was lost and no answer was wrong.** One bug was found, in the bills, and is fixed. Beside four determined liars, a power cut under a full load left claims unserved for over a minute in one of two runs.
 
 ## The promises
 
@@ -78,6 +78,13 @@ A fault counts once, however many machines it hits. Saved writes include the rep
 | | `rescues`, 7113 | 59,607 | 45,223 | 4 power cuts, 3 wipes, 2 partitions, 3 rescues | passes; 37,698 billed once |
 | | as the hour turns, 7115 | 19,274 | 7,990 | a power cut, a wipe, a rescue | passes; 9,612 billed once |
 | ccecfada | `draws`, 7120 | 57,310 | 20,960 | 4 power cuts, 2 wipes, a restore, a rescue | two false alarms; 35,014 billed once |
+| ce0833b0 | `rush`, 7196 | 389,038 | 312,585 | 3 power cuts, 4 wipes, 4 restores, a kill, 2 partitions, a rescue | passes |
+| | `world`, 7196 | 38,659 | 26,650 | 2 power cuts, a wipe, a restore, a pause, a rescue | passes; 28,682 billed once |
+| | `liars`, 7196 | 82,681 | 57,344 | 6 power cuts, a wipe, a restore, a pause, a partition, a rescue | passes; 49,750 billed once |
+| | `shards`, 7196 | 143,900 | 99,483 | 8 power cuts, 2 wipes, a restore, 4 kills and pauses, a full disk, a partition, a rescue | passes |
+| | `rescues`, 7196 | 68,305 | 46,568 | 4 power cuts, 3 wipes, 2 partitions, 3 rescues | passes; 110 of 39,355 claims are unbilled, which is allowed for the 6,921 writes that were handed in |
+| | `draws`, 7196 | 43,404 | 23,494 | 5 power cuts, a wipe, a restore, 4 kills and pauses, a rescue | passes; 24,199 billed once |
+| | `overload`, 7196 | 78,498 | 46,815 | a power cut of all | passes, after 76 s; 52,806 billed once |
 
 ### What failed, and why
 
@@ -87,6 +94,7 @@ A fault counts once, however many machines it hits. Saved writes include the rep
 It offers about 690 claims a second, and by arithmetic the honest lanes carry 710, so a backlog hardly drains. The cores were full too, and the harness's own delaying of packets took one of them.
 With the same seed and no delays, every client was served after 57 s. With the delays and 200 names a second, it took 77 s, and no step took 60 s.
 So this is the known issue [determined-liars](bugs/determined-liars.md), which [security.md](../docs/security.md#promises) excepts. The plan is kept, with the same load and limits. `world` was written afterwards, with a load that these cores can carry.
+`overload` passed its one later run, on later code and with another seed. No change was aimed at it, so that does not show it to be cured.
 
 **One DNS answer was called wrong, and was right.** A liar had claimed a released name, and the load later sent that record again. The checker took that for its first sending, and so for later than the answer. It no longer counts a repeat as a sending, which also keeps a thief's record from passing for an owner's.
 
