@@ -1483,5 +1483,6 @@ A model that had written none of these read each change, and planted faults wher
 | 28450c19: the referee counts a commit that travels only in a decision | As strict. It counts only commits that an honest sender has on its disk, as it already did for one that sends shares. Hostile seed 7201083 fails before it and passes after. The mutation "deciding on prepares" is still caught, by that very check |
 | 9002f2a1: the aim `clog` also begs for copies | Harder. No move is dropped, and no earlier workload has that aim. Read, and not run |
 | f8e18cc2: the primary's hostile test claims its names in format 1 | As strict. The data, the seed and the demands are the same, and the secondaries get more delegations. That an unpinned server in a name of format 2 is left out is the protocol's rule, which `TestADraftedNameServerDoesNotPassToTheNextClaimOfItsName` guards. Read, and not run |
+| 323bac81: the soak checker has a plan with draws, in which `ark claim` has three minutes more, and a loser may be shown an older claim | As strict for every earlier plan, since both need `-draws`. The three minutes are what docs/launch.md gives. The second is **a little wider than the promise**: `Claim` may show the winning claim only while its owner still has the name, and the checker accepts any claim. Read, and not run |
 | 345b8420: the test of a job has two more steps, of which one is `--raw` | Stricter. It fails if a request's id leaves that flag out |
 | 700bddd5, 6eac5f6c, 618c0f82, 5dff1a97 | They only add tests. The last one's fails without its fix |
