@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/ark-registry/ark/internal/core/admission"
@@ -125,8 +126,16 @@ func (r *referee) judgeBills(m *machine) {
 			r.violate("%v has seat %d bill a sponsor for %d names, and %d of its claims there have won", m, p.seat, line.Won, won)
 		}
 	}
-	for slot := range r.winners {
-		before := r.winners[record.Slot{Name: slot.Name, Version: slot.Version - 1}]
+	winners := maps.Clone(r.winners)
+	for _, list := range r.lists { // A checkpoint can hold a winner whose list the referee has not heard a quorum sign.
+		for _, listed := range list {
+			if winners[listed.Slot()] == nil && m.holds(listed.Slot()) {
+				winners[listed.Slot()] = listed
+			}
+		}
+	}
+	for slot := range winners {
+		before := winners[record.Slot{Name: slot.Name, Version: slot.Version - 1}]
 		if slot.Name.Shard(r.shards) == m.shard && (slot.Version == 1 || before != nil && before.Owner.IsNobody()) {
 			claimed++
 		}
