@@ -233,6 +233,7 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [check-of-the-registrars](check-of-the-registrars.md) | an independent check of bulk jobs, EPP, lists, managers and sponsors on real processes, three bugs that it found, and a last pass with two breaches |
 | [last-gaps](last-gaps.md) | failures that had no explanation, and the bills after a rescue beside four liars |
 | [promises-under-load](promises-under-load.md) | which promises protocol 5 has changed, and a record of them beside power cuts, determined liars and rescues |
+| [every-plan-of-protocol-5](every-plan-of-protocol-5.md) | every plan of the wide check and new seeds of the simulator, with one bug and three wrong checks |
 | [last-check](last-check.md) | why two plans had broken timed promises, new seeds of the simulator, and the check of the final code |
 | [testers](testers.md) | what testers found on the real system, and what they ran |
 | [users-check-of-protocol-5](users-check-of-protocol-5.md) | upgrading from 95d457b7, installing, and using the new parts together |
