@@ -251,6 +251,7 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | | |
 |---|---|
 | [final-runs](final-runs.md) | the last runs of this release on separate machines |
+| [final-figures](final-figures.md) | the last runs of this release on one machine, and the figures that were not measured again |
 | [reports/third-core](reports/third-core.md) | this core's runs up to db7e27c, on separate machines and on one |
 | [reports/promises](reports/promises.md) | the counts of the last whole check of protocol 3 |
 | [reports/second-core](reports/second-core.md), [first-design](reports/first-design.md), [comparisons](reports/comparisons.md) | the runs of the earlier cores |
