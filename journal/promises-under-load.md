@@ -85,6 +85,13 @@ A fault counts once, however many machines it hits. Saved writes include the rep
 | | `rescues`, 7196 | 68,305 | 46,568 | 4 power cuts, 3 wipes, 2 partitions, 3 rescues | passes; 110 of 39,355 claims are unbilled, which is allowed for the 6,921 writes that were handed in |
 | | `draws`, 7196 | 43,404 | 23,494 | 5 power cuts, a wipe, a restore, 4 kills and pauses, a rescue | passes; 24,199 billed once |
 | | `overload`, 7196 | 78,498 | 46,815 | a power cut of all | passes, after 76 s; 52,806 billed once |
+| 23073959, the final code | `rush`, 7226 | 375,365 | 291,976 | 8 power cuts, 3 wipes, a restore, 3 partitions, a rescue | passes |
+| | `world`, 7226 | 69,200 | 34,005 | 2 power cuts, a wipe, a restore, a pause, a rescue | passes, slowly; 38,456 billed once |
+| | `liars`, 7226 | 100,614 | 60,651 | 3 power cuts, a wipe, 2 restores, a kill, 2 partitions, a rescue | passes; 54,772 billed once |
+
+That is 2,518,939 calls and 1,727,780 saved writes in 19 runs. `planted` also passed on ce0833b0 and on the final code.
+
+In the last run of `world`, every client was served only 109 s after the first faults, where the first run took 26 s. About half of the claims had no outcome meanwhile. Claims were slow before any fault, and the whole test suite was running on the machine's other cores. No control was run, so the cause is not shown.
 
 ### What failed, and why
 
