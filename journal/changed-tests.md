@@ -1486,3 +1486,5 @@ A model that had written none of these read each change, and planted faults wher
 | 323bac81: the soak checker has a plan with draws, in which `ark claim` has three minutes more, and a loser may be shown an older claim | As strict for every earlier plan, since both need `-draws`. The three minutes are what docs/launch.md gives. The second is **a little wider than the promise**: `Claim` may show the winning claim only while its owner still has the name, and the checker accepts any claim. Read, and not run |
 | 345b8420: the test of a job has two more steps, of which one is `--raw` | Stricter. It fails if a request's id leaves that flag out |
 | 700bddd5, 6eac5f6c, 618c0f82, 5dff1a97 | They only add tests. The last one's fails without its fix |
+
+99eddd7c has the simulator's referee count a winner that it has seen only in a list, if the ledger holds that slot. A second reader, a model, read it and did not run it. It adds only names that were really won, so it is as strict.

@@ -6,7 +6,7 @@
 
 Those figures are of 95d457b7. [One schedule of hedges and a fair queue](../one-schedule.md) have since about halved the p99 on one machine. [Asking five seats in turn](../five-at-once.md) has brought it near to its limit where operators have room to spare. On separate machines the seats still let in less than a landrush, since their loops and [their own links](../flights.md) are full.
 
-**On separate machines it is not cured.** [On 1f11eed3](../where-the-time-goes.md#with-a-backlog-that-waits-and-no-windows) the best run of `bad-leader.json` had a median of 1.6 s and a p99 of 15 s, and `siege.json` a p99 of 9.4 s. Beside a starved honest operator, half of the claims or more have no outcome.
+**On separate machines it is not cured.** [On 6eac5f6c](../final-runs.md#4-the-final-code) three runs of `bad-leader.json` had a p99 of 2.5, 4.7 and 29 s in their last phase, `bad-neighbours.json` had 27 s, and `siege.json` 9.2 s. Beside starved honest operators, a third of the claims or more have no outcome.
 
 **The cause.** The liars' lanes and their mob keep the road full, so the backlog from each fall of a leader and each end of an epoch drains slowly. Most of the tail was in the retries of clients that stay.
 [The collapse](../the-collapse.md) and [its sequel](../beside-determined-liars.md) have the causes that have been cured.
