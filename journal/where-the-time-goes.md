@@ -265,7 +265,7 @@ This answers questions 5 to 8.
 
 In every run the fold was 1.3 to 3.6 s late for the attack's first 8 s, by the liars' misdealt envelopes, and that brake turned the delay into a backlog. The liars' lanes took 8,000 to 12,000 of the 28,000 to 37,000 items a second. A floor under the brake has not been tried.
 
-The whole workloads then ran on 1f11eed3. [The manual](../docs/performance.md#this-release-on-separate-machines) has their setting and results, and [reports/where-the-time-goes](reports/where-the-time-goes) their summaries. The table is of the best of three runs of `bad-leader`, and of the one of `siege`.
+The whole workloads then ran on 1f11eed3. [The manual](final-runs.md#1f11eed3-on-separate-machines) has their setting and results, and [reports/where-the-time-goes](reports/where-the-time-goes) their summaries. The table is of the best of three runs of `bad-leader`, and of the one of `siege`.
 
 |  | Before the attack, 1 to 8 s | `bad-leader`, 25 to 55 s | `siege`, 25 to 60 s |
 |---|---|---|---|
