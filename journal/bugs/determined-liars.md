@@ -8,6 +8,8 @@ Those figures are of 95d457b7. [One schedule of hedges and a fair queue](../one-
 
 **On separate machines it is not cured.** [On 6eac5f6c](../final-runs.md#4-the-final-code) three runs of `bad-leader.json` had a p99 of 2.5, 4.7 and 29 s in their last phase, `bad-neighbours.json` had 27 s, and `siege.json` 9.2 s. Beside starved honest operators, a third of the claims or more have no outcome.
 
+**After a power cut.** [A check of the promises](../promises-under-load.md) cut all power beside four determined liars, with world-wide delays and nearly full lanes. In one of its two runs almost no claim was saved for 60 s.
+
 **The cause.** The liars' lanes and their mob keep the road full, so the backlog from each fall of a leader and each end of an epoch drains slowly. Most of the tail was in the retries of clients that stay.
 [The collapse](../the-collapse.md) and [its sequel](../beside-determined-liars.md) have the causes that have been cured.
 
