@@ -32,6 +32,10 @@ Honest programs cannot freeze a slot, since that takes a survey which endorses a
 
 The first archives of that life had lost the EPP store's contacts, which looked like a fault of the upgrade. The cause was `tar --exclude '*.log'`, meant for the servers' logs: Pebble's write-ahead log has that suffix too.
 
+## 344c211f
+
+Its archive is of [a long life](../cmd/ark/testdata/upgrade/archived/live) with four seats. All have a base, one has its history in an archive, and one has begun from the base and is killed while it copies the history. A mirror, a home with finished jobs and an EPP store are beside them. The script checks that the last saved writes are in no ledger, so only the write-ahead logs have them, with their proofs. The 105 MB take 0.6 MB with `--long=27`.
+
 ## A user's upgrade
 
 A model that had written none of the code followed the changelog with the real programs. Its registry had two shards, an import, a replaced operator, a certified relay and a DNS gateway. Four writers ran until the old release stopped. The new release was 691265f4, here and below, but for one upgrade and the recipes.

@@ -41,6 +41,7 @@ var legacies = []legacy{
 	{"upgrade", "95d457b7", 9600},
 	{"upgrade/rescued", "691265f4", 9500},
 	{"upgrade/rescued", "95d457b7", 9400},
+	{"upgrade/archived", "344c211f", 9300},
 }
 
 // TestUpgrade takes over the files that older releases have left of a registry, a mirror, owners' homes, an EPP store and a sponsor's books.
