@@ -213,11 +213,8 @@ func TestNoClaimsFollowABundleThatTheRegistryIsSlowToFinish(t *testing.T) {
 	r, c := newRig(t), new(client)
 	block := &wire.Block{Height: 1}
 	r.lanes.Decide(block)
-	for id := range byte(50) { // Nine have stored these, and the log has taken them.
-		r.lanes.Need(wire.BundleKey{Seat: 1, Count: many, ID: record.Digest{id}}, wire.All(many), 0)
-	}
-	for peer := range r.Size.All().Seats() { // So it is not liars who hold them up.
-		r.lanes.HearHeartbeat(peer, &wire.Heartbeat{Jammed: r.Size.All()})
+	for id := byte(0); r.lanes.Allowed() > many*seal.SignatureCost; id++ { // The log has taken these, and the window has room for one more.
+		r.lanes.Need(wire.BundleKey{Seat: r.Self, Count: many, ID: record.Digest{id}}, wire.All(many), 0)
 	}
 	r.Pass(r.FinishWithin)
 	r.lanes.Finished(0)
@@ -278,11 +275,12 @@ func TestRepairsGoNextVersionsFirstAndOtherwiseAtRandom(t *testing.T) {
 	}
 }
 
-func TestABrakedSeatKeepsHalfABundleWaitingForClientsWhoWillNotWait(t *testing.T) {
+func TestASeatWhoseWindowIsFullKeepsHalfABundleWaitingForClientsWhoWillNotWait(t *testing.T) {
 	r, c := newRig(t), new(client)
 	r.lanes.Decide(&wire.Block{Height: 1})
-	r.lanes.Need(wire.BundleKey{Seat: 1, Count: 1}, wire.All(1), 0)
-	r.Pass(4 * r.FinishWithin) // as long as a hindered operator allows
+	for r.lanes.Allowed() > 0 {
+		r.lanes.Need(wire.BundleKey{Seat: r.Self, Count: 1}, wire.All(1), 0)
+	}
 	r.lanes.Finished(0)
 	half, taken := r.lanes.Full(lanes.Claims)/2/seal.SignatureCost, -1
 	for ; len(c.refusals) == 0; taken++ {

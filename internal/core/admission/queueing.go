@@ -51,7 +51,8 @@ func (ac *Controller) queueOf(source Source, class lanes.Class) *fairQueue {
 // hasRoom reports whether a source's queue would keep another write, if need be by pushing out that of a source which
 // asks for more.
 func (ac *Controller) hasRoom(source Source, class lanes.Class, cost int, patient bool) bool {
-	if !patient && class == lanes.Claims && ac.parts.Lanes.Swamped() {
+	// An operator that trails needs its cores for the log, and any other seat would carry the claim sooner.
+	if class == lanes.Claims && (ac.parts.Executor.Trails() || !patient && ac.parts.Lanes.Swamped()) {
 		return false
 	}
 	q := ac.queueOf(source, class)

@@ -3,7 +3,7 @@ package admission
 import "github.com/ark-registry/ark/internal/core/lanes"
 
 // roomFor returns the cost of the writes that may wait in the queue before a client is refused. While a feed or the
-// brake holds the seat's claims back, a client who is not patient finds room for only half a bundle. It is then refused
+// window holds the seat's claims back, a client who is not patient finds room for only half a bundle. It is then refused
 // at once, and can try another seat.
 func (ac *Controller) roomFor(class lanes.Class, patient bool) int {
 	if patient {

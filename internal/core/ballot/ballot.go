@@ -54,6 +54,9 @@ func (b *Box) Add(v Vote, size roster.Size) (completed bool, _ *cert.Evidence) {
 	return b.Quorum != nil, nil
 }
 
+// Len returns how many seats have voted.
+func (b *Box) Len() int { return b.voters.Len() }
+
 // Has reports whether a seat has voted.
 func (b *Box) Has(seat int) bool { return b.voters.Has(seat) }
 

@@ -20,6 +20,7 @@
 //
 // Many blocks are opened at once, since that is where the time goes. They are drawn and filed in order. leaves.go keeps
 // lookups in the ledger out of the core's turns, and sift.go spreads those at the start of a session over all cores.
+// throttle.go bounds the blocks that a slow operator works on together, and lags.go notes who is late to endorse.
 package executor
 
 import (
@@ -58,6 +59,8 @@ type Executor struct {
 	// Losers gathers the lists of losing claims as they are drawn, and Vouched those lists for which more claims have
 	// nine vouchers. The node takes both away.
 	Losers, Vouched []*Losses
+	// Absent gathers the seats that have let a certificate wait for a slow operator. The node takes it away.
+	Absent roster.Set
 	// Frozen holds the records that rescues of older releases have frozen. No sealed claim of such a record wins, and
 	// an update becomes due only if nine have seen its certificate.
 	Frozen frozen.Set
@@ -82,6 +85,8 @@ type Executor struct {
 
 	bills bills.Sheet // as of the last block that has been drawn
 
+	lags         lags
+	throttle     throttle
 	forgers      forgers
 	decidedRaces decidedRaces
 
@@ -102,6 +107,9 @@ type job struct {
 	weight   int // how much its items count towards the limit Behind
 	ends     *filing
 	timed    bool // the log has had a clock, so this is no block of protocol 3
+
+	// These are when its shares were last tried, and when eight peers had endorsed its winners. Each is 0 until then.
+	triedAt, overtakenAt time.Duration
 
 	ranks  []record.Digest // its claims' ranks in the draw, as far as nominate has needed them
 	waited bool            // it ends a window
@@ -138,7 +146,7 @@ func New(sess *world.Session, s *signer.Signer, opener *seal.Opener, state *Stat
 		shares: shares{columns: map[uint64][]column{}},
 		names:  names{lists: map[listKey]*list{}},
 		losses: losses{lossLists: map[listKey]*Losses{}},
-		files:  files{certified: state.Ended, forgotten: state.Ended, ballots: map[uint64]*ballot.Box{}, signed: map[uint64]cert.Entry{}},
+		files:  files{certified: state.Ended, forgotten: state.Ended, ballots: map[uint64]*poll{}, signed: map[uint64]cert.Entry{}},
 	}
 }
 
@@ -286,9 +294,8 @@ const drawnAtOnce = 512
 
 // Tick opens, draws and files the decided blocks, as far as their bundles and shares have come.
 func (ex *Executor) Tick() {
-	for _, j := range ex.jobs {
-		ex.open(j)
-	}
+	ex.openOldest()
+	ex.noteTrailing()
 	// After a stall many blocks are ready at once. Drawing them all in one turn would delay this operator's votes and
 	// cause another stall, so each turn draws a limited number of items.
 	for items := 0; len(ex.jobs) > 0 && ex.jobs[0].stage == opened && (items < ex.session.Stint(drawnAtOnce) || ex.session.Reached(ex.session.Now+1)); {

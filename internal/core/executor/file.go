@@ -24,7 +24,7 @@ type files struct {
 	forgotten uint64    // the last checkpoint whose winners have begun to leave names.newest
 	gathered  filing    // what has been drawn since the last checkpoint ended
 	filings   []*filing
-	ballots   map[uint64]*ballot.Box
+	ballots   map[uint64]*poll
 	signed    map[uint64]cert.Entry     // the checkpoints that this operator has signed, in this session or before a restart
 	shown     *cert.CertifiedCheckpoint // the next checkpoint, if a peer has shown its certificate
 }
@@ -76,10 +76,9 @@ func (ex *Executor) countCheckpoint(v ballot.Vote) {
 			ex.signed[number] = v.Entry()
 		}
 		if ex.ballots[number] == nil {
-			ex.ballots[number] = new(ballot.Box)
+			ex.ballots[number] = new(poll)
 		}
-		_, evidence := ex.ballots[number].Add(v, sess.Size)
-		sess.Accuse(evidence)
+		ex.count(ex.ballots[number], v)
 	}
 }
 

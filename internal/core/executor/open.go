@@ -155,7 +155,7 @@ func (ex *Executor) release(j *job) {
 	for i, d := range j.due {
 		hands[i] = d.Hand
 	}
-	sess.Background(func() error {
+	ex.work(func() error {
 		// Do this in parallel. An operator that was behind has given no receipts for these envelopes, so it may have a
 		// key exchange to make for each.
 		parallel.Modestly(len(hands), j.items > drawnAtOnce, func(at int) { hands[at].Shares(ex.opener) })
@@ -192,12 +192,13 @@ func (ex *Executor) unseal(j *job, columns []column) {
 	disbelieved := func(c column) bool { return !ex.believes(j, c) }
 	all, news := slices.DeleteFunc(slices.Clone(columns), disbelieved), slices.DeleteFunc(slices.Clone(columns[j.tried:]), disbelieved)
 	j.stage, j.tried, j.ledgerAt, j.unsealedAt = working, len(columns), ex.certified, ex.certified
+	j.triedAt = ex.session.Now
 	replies, afresh, doubtAll := world.Take(&j.replies), j.without != ex.caught, ex.needsLiars(j)
 	if j.doubtedAll = j.doubtedAll || doubtAll; afresh {
 		news, j.without, j.askAgain = all, ex.caught, 0
 	}
 	var found findings
-	ex.session.Background(func() error {
+	ex.work(func() error {
 		for i := 0; afresh && i < len(j.openings); i++ {
 			j.openings[i].StartOver()
 		}

@@ -27,7 +27,7 @@ func (f *flow) add(now time.Duration, cost int) {
 //
 // Liars can always fill their lanes, and every claim of theirs costs each operator as much as an honest one. So once
 // the shared rate is three quarters used, or claims are late, no lane gets much more than the fifth busiest, since one
-// of those five is honest. A lane still gets half of what the brake allows, or a few busy honest seats could hold each
+// of those five is honest. A lane still gets half of its rate, or a few busy honest seats could hold each
 // other down.
 func (l *Lanes) share() int {
 	sess := l.session
@@ -40,9 +40,9 @@ func (l *Lanes) share() int {
 		total += flows[seat]
 	}
 	rate := Claims.Rate(sess.Roster.Rules)
-	if total < Claims.Total(sess.Roster)*3/4 && sess.Now >= l.brake.lateUntil && l.brake.allowed > 0 {
+	if total < Claims.Total(sess.Roster)*3/4 && sess.Now >= l.unfinished.lateUntil {
 		return rate
 	}
 	slices.Sort(flows[:])
-	return min(max(flows[len(flows)-sess.Size.OneHonest()]*5/4, l.slowedRate(0.5)), rate)
+	return min(max(flows[len(flows)-sess.Size.OneHonest()]*5/4, rate/2), rate)
 }

@@ -29,7 +29,7 @@ func TestInARushNoLaneGetsMuchMoreThanTheFifthBusiest(t *testing.T) {
 		r := newRig(t)
 		r.Roster.Rules.ClaimBytes = perTurn * r.envelope.Cost() * int(time.Second/r.BundleEvery)
 		if c.late {
-			r.brake.lateUntil = world.Never
+			r.unfinished.lateUntil = world.Never
 		}
 		const warmUp, turns = 300, 100
 		served := 0
@@ -38,6 +38,9 @@ func TestInARushNoLaneGetsMuchMoreThanTheFifthBusiest(t *testing.T) {
 				if count > 0 {
 					r.Receive(seat, &wire.Bundle{Seat: seat, Number: uint64(turn), Envelopes: slices.Repeat([]seal.Envelope{r.envelope}, count)})
 				}
+			}
+			for _, b := range r.all { // The log keeps up, so no window fills.
+				r.discharge(b)
 			}
 			r.Pass(r.BundleEvery)
 			r.Tick(0)

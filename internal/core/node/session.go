@@ -277,7 +277,10 @@ func (n *Node) advance(sess *session) {
 			return
 		}
 	}
+	sess.lanes.Narrow(sess.executor.Absent)
+	sess.executor.Absent = 0
 	sess.lanes.Finished(sess.executor.Finished())
+	sess.lanes.Passed(sess.executor.Passed())
 	n.admission.Tick()
 	sess.lanes.Tick(sess.executor.Behind())
 	for peer := range sess.Live.Seats() {

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/seal"
 )
@@ -12,8 +11,6 @@ import (
 // An honest operator has barely enough processor for the rush, and every certificate needs it. Beside silent liars nearly the whole rush is
 // saved. These liars give their receipts at once, and keep their own bundles from that operator.
 func TestRushBesideAStarvedOperatorThatLiarsShun(t *testing.T) {
-	knownbug.Parallel(t)
-	knownbug.Expect(t, "determined-liars", "claims were saved in a second")
 	const starved = 8
 	playRush(t, followers, func(r *rush) {
 		r.flatter()
