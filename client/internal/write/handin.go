@@ -62,18 +62,23 @@ func (wr *Writer) HandInToHalted(ctx context.Context, kept func() []*cert.Certif
 	byShard := sync.OnceValue(func() [][]*cert.Certified { return wr.newestByShard(kept()) })
 	var served sync.Map
 	wr.atEachDoor(func(d door) {
-		link := wr.knock(ctx, d)
-		if link == nil {
-			wr.handedIn.Delete(d)
+		// A new halt can follow an old one at the same address, so what has been served is a connection, and not a door.
+		if earlier, isServed := wr.handedIn.LoadAndDelete(d); isServed {
+			link := earlier.(*keptLink)
+			if _, isSame := exchange(ctx, link).(*wire.HandedIn); isSame {
+				wr.keepLink(d, link)
+				return
+			}
+			link.drop()
+		}
+		conn := wr.knock(ctx, d)
+		if conn == nil {
 			return
 		}
-		defer link.Close()
+		link := &keptLink{conn, context.AfterFunc(wr.Ctx, func() { conn.Close() })}
 		// A halted operator says so first, and then answers each message in turn.
-		if _, isHalted := exchange(ctx, link).(*wire.Halted); !isHalted {
-			wr.handedIn.Delete(d)
-			return
-		}
-		if _, isDone := wr.handedIn.Load(d); isDone || receive(ctx, link) == nil {
+		if _, isHalted := exchange(ctx, link).(*wire.Halted); !isHalted || receive(ctx, link) == nil {
+			link.drop()
 			return
 		}
 		offered := byShard()[d.shard]
@@ -82,17 +87,34 @@ func (wr *Writer) HandInToHalted(ctx context.Context, kept func() []*cert.Certif
 		}
 		for some := range slices.Chunk(offered, wire.MaxHandIn) {
 			if _, isTaken := exchange(ctx, link, some...).(*wire.HandedIn); !isTaken {
+				link.drop()
 				return
 			}
+		}
+		if wr.keepLink(d, link); len(offered) > 0 {
 			served.Store(d.seat, true)
 		}
-		wr.handedIn.Store(d, true)
 	})
 	seats := 0
 	for range served.Range {
 		seats++
 	}
 	return seats
+}
+
+// A keptLink is a connection to a halted operator, which the Client closes at its own end.
+type keptLink struct {
+	transport.Conn
+	unwatch func() bool
+}
+
+func (l *keptLink) drop() { l.unwatch(); l.Close() }
+
+// keepLink notes that the operator at the other end of a link has taken all the certificates.
+func (wr *Writer) keepLink(d door, link *keptLink) {
+	if other, isKept := wr.handedIn.Swap(d, link); isKept {
+		other.(*keptLink).drop()
+	}
 }
 
 func (wr *Writer) atEachDoor(visit func(door)) {

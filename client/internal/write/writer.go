@@ -23,7 +23,7 @@ type Writer struct {
 	surveyor   *survey.Surveyor
 	beforeSend func(*record.Record) error
 	lookups    []sharedLookups // by shard
-	handedIn   *sync.Map       // the halted operators that have taken all the certificates, by door
+	handedIn   *sync.Map       // a *keptLink for each door whose halted operator has taken all the certificates
 
 	isRepeated bool                       // Options.Repeated
 	store      func(*record.Record) error // Options.BeforeSend

@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"crypto/sha256"
 	"maps"
 	"math"
 	"slices"
@@ -62,16 +63,17 @@ func (f *Frame) RestsOn() uint64 {
 	return f.Proofs.Since
 }
 
-// A part identifies one piece of a proof: a block, a bundle or a report.
+// A part identifies one piece of a proof: a block, a bundle or a report. Two pieces with one name would be stored as
+// one, so a name is a hash that this operator has worked out, and never bytes that a peer has chosen.
 type part struct {
-	digest record.Digest // for a report, the start of its batch's signature, since two seats may say the very same
+	digest record.Digest // for a report, the hash of its batch's header, since two seats may say the very same
 	index  int           // of a report in its batch
 }
 
 func blockPart(b *wire.Block) part   { return part{digest: b.Digest()} }
 func bundlePart(b *wire.Bundle) part { return part{digest: b.Key().ID} }
 func reportPart(r *wire.Report) part {
-	return part{record.Digest(r.Member.Header.Signature[:]), r.Member.Index}
+	return part{sha256.Sum256(codec.Append(make([]byte, 0, 160), r.Member.Header)), r.Member.Index}
 }
 
 // A prover tracks which parts of proofs the write-ahead log already holds, so that none is stored twice, and for how

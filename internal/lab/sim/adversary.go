@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/lab/liar"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
@@ -279,7 +280,7 @@ func (a *adversary) boast(from *machine, m *wire.Reports) *wire.Reports {
 	boasts := new(wire.Reports)
 	for _, r := range m.Reports {
 		if r.Seat() == from.seat {
-			boast := &wire.Report{Number: r.Number, Tick: from.checkpoint + 1, Change: true, Done: true, Rejoins: r.Rejoins, Clock: r.Number % 3 << 50}
+			boast := &wire.Report{Number: r.Number, Tick: from.checkpoint + 1, Change: true, Done: true, Rejoins: r.Rejoins, Clock: [...]uint64{0, 1, 1 << 50, 2 << 50}[r.Number%4]}
 			boast.Lives, boast.Drained, boast.Legacy = oneOf(a.world, r.Lives, r.Lives, wire.Lives{}), a.size.All(), r.Number%7 == 0
 			if boast.Lives[a.IntN(int(a.size))] += cert.Life(a.IntN(2)); boast.Legacy {
 				boast.Lives, boast.Drained = wire.Lives{}, 0
@@ -348,11 +349,14 @@ func (a *adversary) say(like cert.Header, seat int, entries ...cert.Entry) *wire
 	return a.endorse(like, seat, nil, entries...)
 }
 
-// endorse is say for a batch with fast-path endorsements.
+// endorse is say for a batch with fast-path endorsements. All that the adversary signs has one nonce.
 func (a *adversary) endorse(like cert.Header, seat int, fastPath []wire.Endorsement, entries ...cert.Entry) *wire.Batch {
 	a.numbers++
 	like.Seat, like.Number = seat, like.Life().Start()+a.numbers
-	return wire.NewBatch(a.cast.id, a.cast.private[a.referee.rosters[like.Roster-1].Operators[seat].Key], like, entries, fastPath...)
+	key := a.cast.private[a.referee.rosters[like.Roster-1].Operators[seat].Key]
+	b := wire.NewBatch(a.cast.id, key, like, entries, fastPath...)
+	b.Header.Signature = liar.SignWithOneNonce(key, b.Header.Message(a.cast.id))
+	return b
 }
 
 // tell sends a machine a message from a liar's seat, if the machine still believes the liar to hold that seat.

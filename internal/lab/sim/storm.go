@@ -310,6 +310,7 @@ func segmentsOf(disk *faultfs.Memory) []string {
 // calm ends the faults, and checks that the registry makes progress.
 func (w *world) calm() {
 	w.note("calms")
+	w.referee.judgeEveryDisk()
 	w.stormy, w.outgoingCalls = false, true // The liars may fall silent in the middle of a handover.
 	w.network.heal()
 	w.network.spikes, w.network.latency = 0, min(w.network.latency, 40*ms)

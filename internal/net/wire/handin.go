@@ -23,7 +23,7 @@ type HandIn struct{ Certificates []*cert.Certified }
 
 func (m *HandIn) Code(c *codec.Codec) { codec.Pointers(c, &m.Certificates, MaxHandIn) }
 
-// HandedIn says that an operator has dealt with a HandIn.
+// HandedIn says that an operator has dealt with a HandIn. One that has halted has synced the certificates by then.
 type HandedIn struct{}
 
 func (*HandedIn) Code(*codec.Codec) {}

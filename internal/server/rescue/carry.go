@@ -190,6 +190,10 @@ func (c *candidates) decide(rivals []*candidate, ch *choice) error {
 	switch {
 	case strongest.kind == settled && (len(rivals) == 0 || rivals[0].standing != strongest.standing):
 		ch.giveUp(strongest, "it does not follow the version before it, or that is not carried over")
+	case len(rivals) == 0 && strongest.kind != first: // Firsts imply the version before, and so that is listed.
+		if why := c.doubtOf(c.records[strongest.Digest], prev); why != "" {
+			ch.giveUp(strongest, why)
+		}
 	case len(rivals) == 0:
 	case len(rivals) > 1 && rivals[0].standing == rivals[1].standing:
 		ch.giveUp(rivals[0], "it has a rival, and nothing shows which one won")
@@ -244,7 +248,19 @@ func (c *candidates) mayFollow(rival *candidate, prev *record.Record) bool {
 	case rival.isProven(): // Honest operators have checked the name.
 		return r.Authorised(c.v.ID(), prev) == nil
 	}
-	return r.Verify(c.v.ID(), prev) == nil
+	return c.frozen.Since(r) == 0 && r.Verify(c.v.ID(), prev) == nil
+}
+
+// doubtOf says why a record with no proof may have been saved although it cannot be carried over after prev, or returns
+// "" if it is simply invalid.
+func (c *candidates) doubtOf(r, prev *record.Record) string {
+	switch {
+	case c.frozen.Since(r) != 0:
+		return "an earlier rescue has frozen its version, and only its certificate can put it back"
+	case prev == nil && r.Version > 1 || prev != nil && r.Version > prev.Version+1:
+		return "the version before it is not carried over"
+	}
+	return ""
 }
 
 // compareWithLedger lists a slot that the ledger has, if another record is proven to have won it. Retired keys have forged one of the two.

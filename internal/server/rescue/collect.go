@@ -2,7 +2,9 @@ package rescue
 
 import (
 	"context"
+	"errors"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -13,7 +15,7 @@ import (
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/server/front"
 	"github.com/ark-registry/ark/internal/store/disk"
-	"github.com/ark-registry/ark/internal/store/members"
+	"github.com/ark-registry/ark/internal/store/wal"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
 )
@@ -37,9 +39,10 @@ type collector struct {
 	survey *Survey
 
 	mu    sync.Mutex
+	log   *wal.Log
+	err   error // of the log
 	held  map[record.Digest]bool
-	all   []*cert.Certified
-	bytes int
+	bytes int // at most mostCollected
 	Collection
 }
 
@@ -51,8 +54,12 @@ func Collect(ctx context.Context, listener net.Listener, fs disk.FS, genesis *ro
 		return Collection{}, err
 	}
 	for _, certified := range s.Certificates {
-		c.hold(certified, len(codec.Append(nil, certified)))
+		c.held[certified.Record.Digest()], c.bytes = true, c.bytes+len(codec.Append(nil, certified))
 	}
+	if c.log, _, c.err = wal.Open(handInLog{fs}); c.err != nil {
+		return Collection{}, c.err
+	}
+	defer c.log.Close()
 	limits := admit.Default()
 	clients := transport.Limits{Message: handInBytes, Queue: 1 << 20, Idle: time.Minute, Pool: transport.NewPool(limits.BufferBytes)}
 	acceptor := transport.NewAcceptor(c.v.ID(), key, []int{s.Shard}, func(transport.Remote) transport.Limits { return clients })
@@ -63,10 +70,7 @@ func Collect(ctx context.Context, listener net.Listener, fs disk.FS, genesis *ro
 	})
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.Added == 0 {
-		return c.Collection, nil
-	}
-	return c.Collection, members.SaveOutcomes(fs, c.all)
+	return c.Collection, c.err
 }
 
 func (c *collector) converse(ctx context.Context, gated *admit.Conn, conn transport.Conn) {
@@ -76,10 +80,10 @@ func (c *collector) converse(ctx context.Context, gated *admit.Conn, conn transp
 	_ = front.Converse(ctx, gated, conn, func(m wire.Message) error {
 		switch m := m.(type) {
 		case *wire.HandIn:
-			for _, certified := range m.Certificates {
-				c.take(certified)
-			}
 			gated.Source.Requests.Charge(len(m.Certificates))
+			if err := c.store(c.news(m.Certificates)); err != nil {
+				return err // The connection ends, so the client does not count this operator.
+			}
 			conn.Send(&wire.HandedIn{})
 		case *wire.Padding, *wire.Unknown:
 		default:
@@ -89,26 +93,40 @@ func (c *collector) converse(ctx context.Context, gated *admit.Conn, conn transp
 	})
 }
 
-func (c *collector) take(certified *cert.Certified) {
-	if !c.learns(certified) && !c.isNews(certified) {
-		return
-	}
-	// Copy it, or it would keep the whole message in memory.
-	encoded, copied := codec.Append(nil, certified), new(cert.Certified)
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	switch {
-	case c.held[certified.Record.Digest()] || codec.Decode(encoded, copied) != nil:
-	case c.bytes+len(encoded) > mostCollected:
-		c.Full = true
-	default:
-		c.hold(copied, len(encoded))
-		c.Added++
-	}
+// news returns the certificates that are worth storing.
+func (c *collector) news(offered []*cert.Certified) []*cert.Certified {
+	return slices.DeleteFunc(offered, func(certified *cert.Certified) bool { return !c.learns(certified) && !c.isNews(certified) })
 }
 
-func (c *collector) hold(certified *cert.Certified, bytes int) {
-	c.held[certified.Record.Digest()], c.all, c.bytes = true, append(c.all, certified), c.bytes+bytes
+var errFull = errors.New("there is no room for more certificates")
+
+// store returns nil only once all the certificates are durable.
+func (c *collector) store(certificates []*cert.Certified) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var fresh wire.HandIn
+	for _, certified := range certificates {
+		same := func(other *cert.Certified) bool { return other.Record.Digest() == certified.Record.Digest() }
+		if !c.held[certified.Record.Digest()] && !slices.ContainsFunc(fresh.Certificates, same) {
+			fresh.Certificates = append(fresh.Certificates, certified)
+		}
+	}
+	if len(fresh.Certificates) == 0 {
+		return nil
+	}
+	frame := codec.Append(nil, &fresh)
+	if c.bytes+len(frame) > mostCollected {
+		c.Full = true
+		return errFull
+	}
+	if c.err = c.log.Append(frame, 0); c.err != nil {
+		return c.err
+	}
+	for _, certified := range fresh.Certificates {
+		c.held[certified.Record.Digest()] = true
+	}
+	c.Added, c.bytes = c.Added+len(fresh.Certificates), c.bytes+len(frame)
+	return nil
 }
 
 // learns follows a change of roster that the operator has missed. Clients send those first, in every shard, since neither the operator

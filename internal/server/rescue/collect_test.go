@@ -3,6 +3,7 @@ package rescue_test
 import (
 	"context"
 	"net"
+	"syscall"
 	"testing"
 
 	"github.com/ark-registry/ark/cert"
@@ -71,4 +72,53 @@ func (s *scene) collect(t *testing.T, dir disk.FS, certificates ...*cert.Certifi
 	collected := must(rescue.Collect(ctx, listener, dir, s.v.Genesis(), s.keys[0], survey))
 	s.Surveys[0] = must(rescue.Halt(dir, s.v.Genesis(), 0, s.keys[0]))
 	return collected
+}
+
+// handed-in-certificate-is-not-stored. The machine loses its power just after the owner has been answered.
+func TestACertificateIsDurableBeforeItIsAcknowledged(t *testing.T) {
+	s, dir := newScene(), faultfs.NewMemory()
+	saved := s.certified(s.claim(1)[0], quorum)
+	survey, listener := must(rescue.Halt(dir, s.v.Genesis(), 0, s.keys[0])), must(net.Listen("tcp", "127.0.0.1:0"))
+	go rescue.Collect(t.Context(), listener, dir, s.v.Genesis(), s.keys[0], survey)
+	handIn(must(transport.Dialer{Registry: s.v.ID()}.Dial(t.Context(), listener.Addr().String(), 0, s.keys[0].Public())), saved)
+	left := dir.Clone()
+	left.Crash(nil)
+	s.Surveys[0] = must(rescue.Halt(left, s.v.Genesis(), 0, s.keys[0]))
+	if again := must(rescue.Halt(left, s.v.Genesis(), 0, s.keys[0])); again.Digest() != s.Surveys[0].Digest() {
+		t.Error("a halt that is repeated gives another survey")
+	}
+	if p := must(s.plan()); !carries(p, saved.Record) {
+		t.Errorf("the write is not carried over: %+v", p.Accounts[0])
+	}
+}
+
+func TestACertificateThatCannotBeStoredIsNotAcknowledged(t *testing.T) {
+	s, dir := newScene(), faultfs.NewMemory()
+	survey, listener := must(rescue.Halt(dir, s.v.Genesis(), 0, s.keys[0])), must(net.Listen("tcp", "127.0.0.1:0"))
+	go rescue.Collect(t.Context(), listener, unsyncable{dir}, s.v.Genesis(), s.keys[0], survey)
+	conn := must(transport.Dialer{Registry: s.v.ID()}.Dial(t.Context(), listener.Addr().String(), 0, s.keys[0].Public()))
+	defer conn.Close()
+	conn.Send(&wire.HandIn{Certificates: []*cert.Certified{s.certified(s.claim(1)[0], quorum)}})
+	for m, err := conn.Recv(); err == nil; m, err = conn.Recv() {
+		if _, isTaken := m.(*wire.HandedIn); isTaken {
+			t.Fatal("the owner is told that its certificate is handed in")
+		}
+	}
+}
+
+// unsyncable is a directory whose files cannot be synced once they hold more than a sector.
+type unsyncable struct{ disk.FS }
+
+type unsyncableFile struct{ disk.File }
+
+func (u unsyncable) Open(name string) (disk.File, error) {
+	f, err := u.FS.Open(name)
+	return unsyncableFile{f}, err
+}
+
+func (f unsyncableFile) Sync() error {
+	if f.Size() > 512 {
+		return syscall.EIO
+	}
+	return f.File.Sync()
 }

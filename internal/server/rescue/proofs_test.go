@@ -245,3 +245,23 @@ func TestALiarCannotSkipAWinnerByShowingALaterCheckpoint(t *testing.T) {
 		t.Error("a claim that has lost is carried over")
 	}
 }
+
+// A liar's survey has thousands of its own reports for a true bundle, each with other Lives. They neither hide the true
+// one nor make up a quorum.
+func TestALiarsManyReportsChangeNoPlan(t *testing.T) {
+	for _, signers := range [][]int{quorum, quorum[1:]} {
+		s := newScene()
+		own := s.claim(2)
+		s.win(own[0], quorum, 0)
+		s.markFirst(own[1], signers, 0)
+		p := &s.Surveys[0].Proofs
+		for i := range cert.Life(3000) {
+			r := &wire.Report{Receipts: p.Reports[0].Receipts, Lives: wire.Lives{5: i + 1, 6: 3000 - i}}
+			r.Member = s.batch(liars[i%4], r.Entry()).Signed(0).Member
+			p.Reports = slices.Insert(p.Reports, 0, r)
+		}
+		if kept := carries(must(s.plan()), own[1]); kept != (len(signers) == len(quorum)) {
+			t.Errorf("with %d firsts, the update is carried over: %v", len(signers), kept)
+		}
+	}
+}

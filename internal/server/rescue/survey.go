@@ -157,7 +157,7 @@ func Halt(fs disk.FS, genesis *roster.Genesis, shard int, key record.PrivateKey)
 		return cmp.Or(cmp.Compare(a.Roster, b.Roster), cmp.Compare(a.Epoch, b.Epoch))
 	})
 	s.AddFrames(v, sound)
-	s.Certificates, err = members.LoadOutcomes(fs)
+	s.Certificates, err = storedCertificates(fs)
 	if err != nil {
 		return nil, err
 	}

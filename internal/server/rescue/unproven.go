@@ -80,7 +80,7 @@ func (c *candidates) addWords(surveys []*Survey) {
 // addUnproven makes a candidate of a record with no proof, unless it is one that no owner could have written. Anyone
 // can sign for a marker, for example.
 func (c *candidates) addUnproven(r *record.Record, s standing, source string) {
-	if c.know(r); !frozen.IsMarker(r.Name) && c.frozen.Since(r) == 0 {
+	if c.know(r); !frozen.IsMarker(r.Name) {
 		c.add(r, s, source)
 	}
 }
