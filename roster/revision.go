@@ -16,9 +16,11 @@ const (
 	Revision2
 	// Revision3 has records of format 2.
 	Revision3
+	// Revision4 has an agreed time that leaves absent operators' clocks out.
+	Revision4
 
 	// NewestRevision is the highest that this release knows. New registries are founded with it.
-	NewestRevision = Revision3
+	NewestRevision = Revision4
 )
 
 // Revised reports whether draws and allowances follow the rules that came with Revision2.

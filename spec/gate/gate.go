@@ -142,7 +142,7 @@ func (m *model) Goal(s *state) bool { return s.phase == open && s.waiting == 0 &
 
 // Cases returns every search of this package's models.
 func Cases() []search.Case {
-	return slices.Concat(gateCases(), absenceCases(), quotaCases(), billCases(), clockCases())
+	return slices.Concat(gateCases(), absenceCases(), quotaCases(), billCases(), clockCases(), dateCases())
 }
 
 // casesOf returns a function that makes the case of a model which lacks one rule.

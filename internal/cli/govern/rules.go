@@ -83,7 +83,7 @@ func (a *App) rosterAmendCommand() *cobra.Command {
 it is: see "ark roster show". The draft is signed and submitted as one from "propose" is.
 
 The value none removes a rule of the opening. A burst of a day's claims follows --claims-per-day.`,
-		Example: "  ark roster amend --revision 3 --out change.json\n  ark roster amend --daily-mb 2000 --out change.json\n  ark roster amend --opens-at '2030-01-01 12:00 UTC' --draw-until +7d --claims-per-day 10000 --out change.json",
+		Example: "  ark roster amend --revision 4 --out change.json\n  ark roster amend --daily-mb 2000 --out change.json\n  ark roster amend --opens-at '2030-01-01 12:00 UTC' --draw-until +7d --claims-per-day 10000 --out change.json",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return a.Briefly(cmd.Context(), func(ctx context.Context, c *client.Client) error { return a.amend(ctx, c, &rules, out) })

@@ -2,8 +2,10 @@ package executor
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
+	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/codec"
 	"github.com/ark-registry/ark/internal/store/bills"
 	"github.com/ark-registry/ark/record"
@@ -47,10 +49,14 @@ func (ex *Executor) dateSheet(agreedMS uint64) (isOver bool) {
 // turnSheet closes the open sheet of bills if a checkpoint falls in another hour, and returns the records that put it
 // into the ledger.
 func (ex *Executor) turnSheet(agreedMS uint64) (filed []*winner) {
-	if ex.dateSheet(agreedMS) {
-		for _, r := range ex.closeSheet() {
+	if !ex.dateSheet(agreedMS) {
+		return nil
+	}
+	for records := range slices.Chunk(ex.closeSheet(), cert.MaxWinners) {
+		for _, r := range records {
 			filed = append(filed, ex.award(newWinner(r)))
 		}
+		ex.signer.NoteWinners(ex.certified+uint64(len(ex.filings))+1, records)
 	}
 	return filed
 }

@@ -243,7 +243,8 @@ func (ex *Executor) Apply(b *wire.Block, bundles Bundles) {
 	if ends {
 		ex.endedAt, j.ends = sess.Now, &filing{number: ex.state.Ended, roster: ex.state.Epoch.Roster, state: codec.Append(make([]byte, 0, ex.stateBytes+ex.stateBytes/4), ex.state)}
 		ex.stateBytes = len(j.ends.state)
-		j.ends.time, j.ends.elapsed, j.ends.waiting = ex.state.Clocks.Time, ex.state.Clocks.elapsed(), len(ex.state.Gate.Waiting) > 0
+		clocks := &ex.state.Clocks
+		j.ends.time, j.ends.date, j.ends.elapsed, j.ends.waiting = clocks.Time, clocks.date(), clocks.elapsed(), len(ex.state.Gate.Waiting) > 0
 	}
 	if j.items > 0 || ends {
 		ex.jobs, ex.behind = append(ex.jobs, j), ex.behind+j.weight

@@ -35,6 +35,7 @@ type filing struct {
 	height  uint64 // of the block that ended it
 	roster  uint64 // the roster that is in force after it
 	time    uint64 // its agreed time
+	date    uint64 // that time, or 0 if its pages get none
 	elapsed uint64 // the time by which budgets fill
 	waiting bool   // some claims wait for a later draw
 	state   []byte // It lacks the bills and the debts until the checkpoint is prepared.
@@ -120,7 +121,7 @@ func (ex *Executor) prepare(next *filing) {
 	next.busy = true
 	sess.File(func() (err error) {
 		next.records, next.state = bySlot(next.winners), next.completedState()
-		if next.update, err = sess.Ledger.PrepareAt(next.records, next.time); err == nil {
+		if next.update, err = sess.Ledger.PrepareAt(next.records, next.date); err == nil {
 			Bind(&next.update.Checkpoint, next.state)
 		}
 		return err

@@ -228,11 +228,11 @@ func (s *State) Apply(b *wire.Block, v *cert.Verifier, shard int, limits *limits
 		}
 		s.Ended++
 		next := s.Epoch.Next(s.moment(), leader, size)
-		s.Clocks.strike(size, next.Roster != s.Epoch.Roster)
+		s.Clocks.strike(current, s.Epoch.Changing, next.Roster != s.Epoch.Roster)
 		*s = State{Epoch: next, Ended: s.Ended, Clocks: s.Clocks, Gate: s.Gate}
 	case s.ticks.Len() >= size.OneHonest():
 		s.Ended++
-		if s.Clocks.strike(size, false); current.Rules.Revised() {
+		if s.Clocks.strike(current, s.Epoch.Changing, false); current.Rules.Revised() {
 			s.Clocks.countStandstill(size)
 		}
 		for _, d := range s.turnGate(current) {

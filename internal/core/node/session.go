@@ -416,9 +416,9 @@ func (sess *session) report(clock func() time.Time) *wire.Report {
 		return nil
 	}
 	sess.lanes.Complete(&r)
-	// An operator that knows of a newer roster reports no clock, so that the old roster's checkpoints stop looking
-	// recent. Otherwise liars who kept the old epoch going could have claimants seal for a replaced key.
-	if sess.Verifier.Roster().Version() == sess.Roster.Version() {
+	// A replaced roster's checkpoints must stop looking recent. From revision 4 the executor sees to that. Below it, an
+	// operator that knows of a newer roster reports no clock.
+	if sess.Roster.Rules.Revision >= roster.Revision4 || sess.Verifier.Roster().Version() == sess.Roster.Version() {
 		r.Clock = uint64(min(max(clock().UnixMilli(), 1), codec.MaxUint64))
 	}
 	sess.nextReport = sess.Now + sess.lanes.ReportPause()

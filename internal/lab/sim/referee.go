@@ -407,9 +407,7 @@ func (r *referee) inspectLedger(m *machine) {
 		return
 	}
 	if k.Number == m.checkpoint+1 && m.checkpoint > 0 && k.Listed != cert.ListDigest(nil) {
-		if time, err := m.ledger.PageTime(k.Pages - 1); err == nil && time != k.Time {
-			r.violate("%v has the time %d in the pages of checkpoint %d, which states %d", m, time, k.Number, k.Time)
-		}
+		r.judgeNewPage(m, k)
 	}
 	m.checkpoint, m.questioned = k.Number, false
 	r.agree(place{shard: m.shard, number: k.Number}, k.Digest())
