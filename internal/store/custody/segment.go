@@ -32,7 +32,7 @@ func (d *Dir) forgetLogIfGone() error {
 	if err != nil || slices.ContainsFunc(names, func(name string) bool { _, ok := wal.Segment(name); return ok }) {
 		return err
 	}
-	return errors.Join(d.changeMemo((*memo).doubt), d.note(position{}), forget(d.Dir, openingFormat))
+	return errors.Join(d.changeMemo((*memo).doubt), d.note(position{}), d.beginMark(), forget(d.Dir, openingFormat))
 }
 
 // note tells the guard and the memory how far the log has got.
@@ -54,6 +54,9 @@ type segment struct {
 // Sync returns only once the rollback guard's note is durable too. A power cut can blank a frame that had been synced.
 // Without the note, that frame would pass for a torn write whose contents were never sent.
 func (s *segment) Sync() error {
+	if err := s.dir.moveMark(s.position); err != nil {
+		return err
+	}
 	if err := s.File.Sync(); err != nil {
 		return err
 	}
