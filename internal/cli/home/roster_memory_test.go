@@ -102,7 +102,7 @@ func TestADamagedMemoryOfRostersSaysHowToGoOn(t *testing.T) {
 	u := clitest.NewUser(t)
 	u.Want(exit.OK, "claim", "shop")
 	a := &home.Home{Dir: u.Dir, Shell: &shell.Shell{}}
-	for _, file := range []string{"rosters", "heard-X.rosters"} {
+	for _, file := range []string{"rosters", "heard-ABCDEFGHIJKLMNOPQRSTUVWXYZ.rosters"} {
 		path := a.RegistryPath(clitest.Must(a.Verifier()), file)
 		clitest.Must(0, os.WriteFile(path, []byte("rot"), 0o644))
 		if output := u.Want(exit.Invalid, "lookup", "shop"); !strings.Contains(output, path) || !strings.Contains(output, "ark roster show --out") {

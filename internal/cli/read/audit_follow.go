@@ -4,13 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"time"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/internal/server/audit"
 	"github.com/ark-registry/ark/internal/store/disk"
+	"github.com/ark-registry/ark/internal/store/ledger"
 )
 
 // An auditedCopy is one shard's ledger in the home, to which "ark audit --follow" adds each new page.
@@ -44,6 +44,16 @@ func (c *auditedCopy) close() {
 		c.dir.Close()
 		c.follower = nil
 	}
+}
+
+// remove deletes the ledger of a copy that is closed.
+func (c *auditedCopy) remove() error {
+	dir, err := disk.OpenDir(c.path)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	return disk.RemoveAll(dir, func(name string) bool { return ledger.IsFile(disk.OriginalName(name)) })
 }
 
 // followAudit audits what is new in each shard, again and again, until ctx ends or it finds a fault.
@@ -96,7 +106,7 @@ func (a *App) auditNext(ctx context.Context, v *cert.Verifier, before audit.Memo
 	a.Notef("auditing all of shard %d again, since %v", c.shard, doubt)
 	report, err := before.Registry(ctx, v, c.shard, nil, a.Progress())
 	if err == nil && !errors.Is(doubt, audit.ErrUnreachable) { // The registry is sound, so the copy is at fault or out of date.
-		err = os.RemoveAll(c.path)
+		err = c.remove()
 	}
 	return report, err
 }

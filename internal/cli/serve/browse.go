@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"os"
 	"path/filepath"
 	"strings"
 
@@ -183,7 +182,7 @@ func (a *App) uninstallBrowsers() error {
 	if err != nil {
 		return err
 	}
-	if err := os.RemoveAll(dir); err != nil {
+	if err := browse.RemoveAuthority(dir); err != nil {
 		return err
 	}
 	a.Report(map[string]any{"profiles": profiles}, func() {

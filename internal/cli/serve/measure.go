@@ -81,7 +81,7 @@ func (s *OperatorSetup) stored(v *cert.Verifier) (size fitness.Ledger) {
 	}
 	names, _ := data.List()
 	for _, name := range names {
-		if file, err := os.Stat(filepath.Join(s.Data, name)); err == nil && strings.HasPrefix(name, "ledger-") {
+		if file, err := os.Stat(filepath.Join(s.Data, name)); err == nil && ledger.IsFile(name) {
 			size.Bytes += uint64(file.Size())
 		}
 	}

@@ -181,7 +181,7 @@ func (a *App) initOperator(s *OperatorSetup, imported string) error {
 		return err
 	}
 	if imported != "" {
-		if err := copyDir(ShardDir(imported, s.Shard), data); err != nil {
+		if err := copyLedger(ShardDir(imported, s.Shard), data); err != nil {
 			return err
 		}
 	}
@@ -241,9 +241,9 @@ func checkImport(s *OperatorSetup, dir string) error {
 	return nil
 }
 
-func copyDir(from string, to disk.FS) error {
+func copyLedger(from string, to disk.FS) error {
 	names, err := disk.ReadOnly(from).List()
-	for _, name := range names {
+	for _, name := range slices.DeleteFunc(names, func(name string) bool { return !ledger.IsFile(name) }) {
 		err = errors.Join(err, disk.Replace(to, name, func(target io.Writer) error { return copyFile(filepath.Join(from, name), target) }))
 	}
 	return err

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"io/fs"
 	"net"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -37,6 +38,19 @@ type Authority struct {
 // issuer's key, so that one write makes the whole authority.
 func KeyPath(dir string) string { return filepath.Join(dir, "authority.key") }
 
+func rootPath(dir string) string { return filepath.Join(dir, "root.pem") }
+
+// RemoveAuthority deletes the authority in a directory, and the directory too unless it has other files.
+func RemoveAuthority(dir string) error {
+	for _, path := range []string{KeyPath(dir), rootPath(dir)} {
+		if err := os.Remove(path); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+	}
+	_ = os.Remove(dir)
+	return nil
+}
+
 // OpenAuthority reads the authority in a directory, and first makes one if there is none.
 func OpenAuthority(dir string) (*Authority, error) {
 	text, err := files.ReadText(KeyPath(dir), files.MaxSmall)
@@ -56,7 +70,7 @@ func OpenAuthority(dir string) (*Authority, error) {
 	} else if time.Now().After(issuer.Leaf.NotAfter) {
 		return nil, fmt.Errorf("the authority in %s has expired. %s", KeyPath(dir), remedy)
 	}
-	a := &Authority{RootPath: filepath.Join(dir, "root.pem"), issuer: issuer}
+	a := &Authority{RootPath: rootPath(dir), issuer: issuer}
 	if a.siteKey, err = newKey(); err != nil {
 		return nil, err
 	}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/ark-registry/ark/internal/codec"
@@ -182,16 +181,16 @@ func (q Query) addEarlier(dir disk.FS, sums totals) (damaged []string, _ error) 
 		names = append(names, latest)
 	}
 	for _, name := range names {
-		setAside, text, _ := strings.Cut(name, "use-")
-		date, err := time.Parse(time.DateOnly, text)
+		date, err := time.Parse("use-"+time.DateOnly, disk.OriginalName(name))
+		isAside := disk.OriginalName(name) != name
 		if err != nil || !date.Before(q.To) || !date.AddDate(0, 0, 1).After(q.From) {
 			continue
 		}
 		var d day
-		if setAside == "" {
+		if !isAside {
 			_, err = dayFormat(date).Read(dir, &d)
 		}
-		if setAside != "" || errors.Is(err, disk.ErrDamaged) {
+		if isAside || errors.Is(err, disk.ErrDamaged) {
 			damaged = append(damaged, name)
 		} else if err != nil {
 			return nil, err

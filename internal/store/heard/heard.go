@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 
 	"github.com/ark-registry/ark/cert"
@@ -76,14 +77,17 @@ func Recall(root string, v *cert.Verifier) (*Memory, error) {
 	}
 }
 
-// list returns the files of changes. There is one, unless processes have raced. The first format had one fixed name for it.
+// ownFile matches the names that Add gives, and the one fixed name of the first format.
+var ownFile = regexp.MustCompile(`^(heard-[A-Z2-7]{26,}\.)?rosters$`)
+
+// list returns the files of changes. There is one, unless processes have raced.
 func (m *Memory) list() (paths []string, _ error) {
 	entries, err := os.ReadDir(m.dir)
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
 	}
 	for _, entry := range entries {
-		if matches, _ := filepath.Match("heard-*.rosters", entry.Name()); matches || entry.Name() == "rosters" {
+		if ownFile.MatchString(entry.Name()) {
 			paths = append(paths, filepath.Join(m.dir, entry.Name()))
 		}
 	}

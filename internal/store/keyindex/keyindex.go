@@ -9,7 +9,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -47,7 +46,7 @@ type position struct {
 	mark       ledger.Mark
 }
 
-// New returns the index that is kept in dir, which must be its alone. It touches nothing until it runs.
+// New returns the index that is kept in dir. It touches nothing until it runs.
 func New(dir string, l *ledger.Ledger, log *slog.Logger) *Index {
 	return &Index{dir: dir, ledger: l, log: log}
 }
@@ -60,7 +59,7 @@ func (x *Index) Run(ctx context.Context) {
 		if ctx.Err() != nil {
 			return
 		}
-		x.log.Warn("the index of keys will be built again; lookups are not affected", "dir", x.dir, "err", errors.Join(err, os.RemoveAll(x.dir)))
+		x.log.Warn("the index of keys will be built again; lookups are not affected", "dir", x.dir, "err", errors.Join(err, removeStore(x.dir)))
 		if time.Since(began) > longestPause {
 			pause = firstPause
 		}

@@ -5,12 +5,15 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"os"
+	"regexp"
 	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/internal/store/ledger"
 	"github.com/ark-registry/ark/record"
 )
@@ -78,6 +81,23 @@ func openStoreOn(ctx context.Context, fs vfs.FS, dir string) (_ *store, err erro
 		return nil, err
 	}
 	return s, nil
+}
+
+// pebbleFile matches the names that Pebble gives its files.
+var pebbleFile = regexp.MustCompile(`^(LOCK|CURRENT|(MANIFEST|OPTIONS|REMOTE-OBJ-CATALOG)-\d+|\d+\.(sst|log|blob)|(temporary|CURRENT)\.\d+\.dbtmp|` +
+	`marker\.format-version\.\d+\.\d+|marker\.manifest\.\d+\.MANIFEST-\d+)$`)
+
+// removeStore deletes a store that is closed, and nothing else that lies in its directory.
+func removeStore(path string) error {
+	if info, err := os.Stat(path); err == nil && !info.IsDir() {
+		return os.Remove(path)
+	}
+	dir, err := disk.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	return disk.RemoveAll(dir, pebbleFile.MatchString)
 }
 
 func (s *store) readMark() error {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"slices"
-	"strings"
 	"sync"
 
 	"github.com/ark-registry/ark/internal/store/disk"
@@ -53,14 +52,6 @@ func WithArchive(near, far disk.FS) (disk.FS, error) {
 // isArchivable reports whether a file holds pages, or did until it was set aside as damaged.
 func isArchivable(name string) bool { return startOfFile(disk.OriginalName(name)) >= 0 }
 
-// startOfFile returns the position at which a file of pages begins, or -1 for any other file.
-func startOfFile(name string) int64 {
-	if last := piecesIn([]string{name}); last[len(last)-1].name == name {
-		return last[len(last)-1].start
-	}
-	return -1
-}
-
 // admit begins to use the archive, unless there is none or that has been done. Its files from before a position become
 // seeds, in place of any with the same names. Its later files are set aside, since nothing would check them.
 func (a *archive) admit(position int64) error {
@@ -94,7 +85,7 @@ func (a *archive) admit(position int64) error {
 
 // dirOf returns where a file is, or is to be made. The caller holds mu.
 func (a *archive) dirOf(name string) disk.FS {
-	if a.isFar[name] || a.inUse && strings.HasPrefix(name, historyFile) {
+	if a.isFar[name] || a.inUse && disk.Finished(name) == historyFile {
 		return a.far
 	}
 	return a.FS
@@ -233,15 +224,4 @@ func discard(dir disk.FS, name string) error {
 		return dir.Remove(name)
 	}
 	return disk.SetAside(dir, name)
-}
-
-// removeAll removes the files with a prefix, but for some.
-func removeAll(dir disk.FS, prefix string, but ...string) error {
-	names, err := dir.List()
-	for _, name := range names {
-		if strings.HasPrefix(name, prefix) && !slices.Contains(but, name) {
-			err = cmp.Or(err, dir.Remove(name))
-		}
-	}
-	return err
 }

@@ -77,8 +77,8 @@ func (d baseDir) List() (own []string, _ error) {
 func removeBases(fs disk.FS, but ...*base) {
 	names, _ := fs.List()
 	for _, name := range names { // A head sorts before its base's other files, so a crash leaves no head without those.
-		isKept := func(b *base) bool { return b != nil && strings.HasPrefix(name, dirOfBase(fs, b.Cut).prefix) }
-		if strings.HasPrefix(name, baseFiles) && !slices.ContainsFunc(but, isKept) {
+		cut, isOfBase := baseOfFile(name)
+		if isOfBase && !slices.ContainsFunc(but, func(b *base) bool { return b != nil && b.Cut == cut }) {
 			_ = fs.Remove(name)
 		}
 	}
@@ -101,9 +101,9 @@ func (l *Ledger) openBase(of wire.Base, skip uint64) (*base, error) {
 // belongs to this ledger's log.
 func (l *Ledger) storedBase(names []string) *base {
 	for _, name := range slices.Backward(names) {
-		var cut uint64
 		var head wire.Base
-		if _, err := fmt.Sscanf(name, baseFiles+"%d-head", &cut); err != nil {
+		cut, isOfBase := baseOfFile(name)
+		if !isOfBase || name != dirOfBase(l.fs, cut).real(baseHead.Kind) {
 			continue
 		}
 		if found, _ := baseHead.Read(dirOfBase(l.fs, cut), &head); !found || head.Cut != cut || cut == 0 {

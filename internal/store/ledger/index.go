@@ -186,11 +186,11 @@ func (g *log) storeTable(s *sealed, t *heldTable) {
 	s.held.Store(nil)
 }
 
-// removeTables removes those files with a prefix that are of no sealed segment, and returns the names that it found.
+// removeTables removes those tables with a prefix that are of no sealed segment, and returns the names that it found.
 // One that stays does no harm.
 func (g *log) removeTables(prefix string) []string {
 	names, _ := g.fs.List()
-	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, prefix) })
+	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, prefix) || !isTable(name) })
 	for _, name := range names {
 		var number int
 		_, err := fmt.Sscanf(name, tableFiles+"%d", &number)

@@ -280,7 +280,7 @@ func (l *Ledger) openPages(k *cert.CertifiedCheckpoint) (*cert.CertifiedCheckpoi
 		l.images.Log.Warn("the ledger's base is damaged, and will be fetched again")
 		b.close()
 		b, floor, tables.skip = nil, 0, 0
-		if err := errors.Join(removeAll(l.fs, tableFiles), storeFloor(l.fs, 0)); err != nil {
+		if err := errors.Join(disk.RemoveAll(l.fs, isTable), storeFloor(l.fs, 0)); err != nil {
 			return nil, err
 		}
 	}
@@ -328,10 +328,7 @@ const floorFiles = "ledger-floor-"
 // floorIn returns the floor that some files show, or 0. A crash may have left two, of which both are true.
 func floorIn(names []string) (floor uint64) {
 	for _, name := range names {
-		var page uint64
-		if _, err := fmt.Sscanf(name, floorFiles+"%d", &page); err == nil {
-			floor = max(floor, page)
-		}
+		floor = max(floor, floorOfFile(name))
 	}
 	return floor
 }
@@ -343,5 +340,5 @@ func storeFloor(fs disk.FS, floor uint64) error {
 			return err
 		}
 	}
-	return removeAll(fs, floorFiles, name)
+	return disk.RemoveAll(fs, func(other string) bool { return other != name && floorOfFile(other) > 0 })
 }

@@ -7,8 +7,6 @@ import (
 	"io/fs"
 	"slices"
 	"sort"
-	"strconv"
-	"strings"
 	"sync"
 
 	"github.com/ark-registry/ark/internal/store/disk"
@@ -60,8 +58,7 @@ func pieceAt(start int64) piece {
 func piecesIn(names []string) []piece {
 	pieces := []piece{pieceAt(0)}
 	for _, name := range names {
-		start, _ := strconv.ParseInt(strings.TrimPrefix(name, laterFiles), 10, 62)
-		if start > 0 && pieceAt(start).name == name {
+		if start := startOfFile(name); start > 0 {
 			pieces = append(pieces, piece{name, start})
 		}
 	}

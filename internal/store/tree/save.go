@@ -2,8 +2,8 @@ package tree
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/ark-registry/ark/internal/parallel"
 	"github.com/ark-registry/ark/internal/store/disk"
@@ -50,18 +50,14 @@ func Open(c Config, fits func(m Mark, bytes int64) bool) (t *Tree, page uint64) 
 }
 
 // IsImage reports whether a file's name is that of an image or an outline, finished or not.
-func IsImage(name string) bool { return strings.HasPrefix(name, imagePrefix) }
+func IsImage(name string) bool {
+	var part int
+	_, err := fmt.Sscanf(name, imagePrefix+"%2x", &part)
+	return err == nil && (disk.Finished(name) == imageName(part) || disk.Finished(name) == outlineName(part))
+}
 
 // RemoveImages removes all the images in a directory.
-func RemoveImages(fs disk.FS) error {
-	names, err := fs.List()
-	for _, name := range names {
-		if IsImage(name) {
-			err = cmp.Or(err, fs.Remove(name))
-		}
-	}
-	return err
-}
+func RemoveImages(fs disk.FS) error { return disk.RemoveAll(fs, IsImage) }
 
 // HasImages reports whether any part has an image.
 func (t *Tree) HasImages() bool { return t.any(func(*image) bool { return true }) }

@@ -75,7 +75,7 @@ func TestTornPreamble(t *testing.T) {
 func TestUnknownFormatIsRefusedAndLeftAlone(t *testing.T) {
 	newer := disk.Format{Kind: format.Kind, Version: format.Version + 1}
 	for _, start := range []string{string(newer.Line()), "ark/v2\n\n"} {
-		for _, name := range []string{SegmentName(9), prefix + "index"} {
+		for _, name := range []string{SegmentName(9), startFormat.Kind} {
 			fs := filled(t, 10)
 			fs.Flip(SegmentName(0), sector)
 			fs.Put(name, start+fs.Contents()[name])

@@ -3,7 +3,6 @@ package wal
 import (
 	"errors"
 	"io"
-	"strings"
 
 	"github.com/ark-registry/ark/internal/store/disk"
 )
@@ -16,7 +15,7 @@ func Salvage(fs disk.FS) (frames [][]byte, _ error) {
 		return nil, err
 	}
 	for _, name := range names {
-		if !strings.HasPrefix(disk.OriginalName(name), prefix) {
+		if !isSegment(disk.OriginalName(disk.Finished(name))) {
 			continue
 		}
 		file, err := fs.Open(name)
