@@ -220,7 +220,7 @@ func (ac *Controller) refusal(c Client, digest record.Digest, reason wire.Reason
 func (ac *Controller) refuseOldRoster(c Client, digest record.Digest, e *seal.Hashed, told map[Client]bool) {
 	if !told[c] {
 		told[c] = true
-		c.Send(&wire.Rosters{Changes: ac.world.Verifier.Changes(e.Roster())})
+		c.Send(wire.FirstRosters(0, ac.world.Verifier.Changes(e.Roster())))
 	}
 	ac.refuse(c, digest, wire.OldRoster)
 }

@@ -30,8 +30,10 @@ type Clerk struct {
 	// that it is done before the log has that request, so that the end of the epoch grants it.
 	Asking *[16]byte
 
-	rejoins  []*wire.Rejoin // peers' requests, for the next report
-	passedOn wire.Lives     // for each seat, the life that its last request passed on would begin
+	// rejoins holds each peer's newest request, for the next report. A report has room for only one of each seat. An
+	// older one is no loss: the log has accepted a request for that life, or the newer one would not have been taken.
+	rejoins  [roster.MaxSeats]*wire.Rejoin
+	passedOn wire.Lives // for each seat, the life that its last request passed on would begin
 	// lives is the newest life of each seat that the operator has ever known. After a restart that may be later than
 	// its executor shows.
 	lives  wire.Lives
@@ -78,7 +80,7 @@ func (c *Clerk) Rejoin(from int, r *wire.Rejoin, e *Epoch, checkpoints uint64) {
 	sess := c.session
 	if r.Seat == from && c.passedOn[from] <= r.Life && e.Admits(r, checkpoints, sess.Size) {
 		if c.passedOn[from] = r.Life + 1; Signed(r, sess.Verifier, sess.Shard, sess.Roster) {
-			c.rejoins = append(c.rejoins, r)
+			c.rejoins[from] = r
 		}
 	}
 }
@@ -92,7 +94,13 @@ func (c *Clerk) isLeftOut(e *Epoch) bool {
 // that is new.
 func (c *Clerk) Fill(r *wire.Report, e *Epoch) bool {
 	sess := c.session
-	r.Rejoins, r.Lives = world.Take(&c.rejoins), c.Lives(e)
+	for _, request := range c.rejoins {
+		if request != nil {
+			r.Rejoins = append(r.Rejoins, request)
+		}
+	}
+	clear(c.rejoins[:])
+	r.Lives = c.Lives(e)
 	var awaited uint64
 	for seat := range e.Rejoining.Seats() {
 		d := &c.drains[seat]

@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"context"
 	"net"
 	"sync/atomic"
 	"time"
@@ -22,7 +23,8 @@ type Conn struct {
 	oneOfMany bool // its source had manyConnections already
 	favoured  bool // an exempt party had called from its address
 	exempt    atomic.Bool
-	closed    chan struct{}
+	life      context.Context // ends when it is closed
+	end       context.CancelFunc
 
 	// The rest is guarded by the Gate.
 	standing  standing
@@ -50,7 +52,7 @@ func (c *Conn) Read(p []byte) (int, error) {
 	if delay := c.Source.Bytes.owe(n); delay > 0 {
 		select {
 		case <-time.After(delay):
-		case <-c.closed:
+		case <-c.life.Done():
 		}
 	}
 	return n, err
@@ -74,6 +76,11 @@ func GiveWay(bytes int) {
 // handshake is not held up.
 func (c *Conn) IsStranger() bool { return c.from != nil && !c.favoured && !c.exempt.Load() }
 
+// Context returns a context that ends when the connection is closed, as it is when its gate stops serving. A handler must
+// wait under no other. The gate counts only open connections, so nothing bounds the handlers that outlive theirs, or the
+// messages that those hold.
+func (c *Conn) Context() context.Context { return c.life }
+
 // NetConn returns the socket, for those who set its options.
 func (c *Conn) NetConn() net.Conn { return c.Conn }
 
@@ -86,7 +93,7 @@ func (c *Conn) Begin(life time.Duration) bool {
 	c.gate.mu.Lock()
 	defer c.gate.mu.Unlock()
 	select {
-	case <-c.closed: // the request was read just before
+	case <-c.life.Done(): // the request was read just before
 		return false
 	default:
 	}
@@ -135,11 +142,7 @@ func (c *Conn) Exempt(party any, source *Source) {
 func (c *Conn) Close() error {
 	c.gate.mu.Lock()
 	c.gate.remove(c, time.Now())
-	select {
-	case <-c.closed:
-	default:
-		close(c.closed)
-	}
+	c.end()
 	c.gate.mu.Unlock()
 	return c.Conn.Close()
 }

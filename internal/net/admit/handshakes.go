@@ -37,7 +37,7 @@ func (c *Conn) awaitTurn(ctx context.Context) bool {
 	defer cancel()
 	select {
 	case c.from.handshakeTurn <- struct{}{}:
-	case <-c.closed:
+	case <-c.life.Done():
 		return false
 	case <-ctx.Done():
 		return false

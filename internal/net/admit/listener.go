@@ -25,7 +25,7 @@ type admitted struct {
 func (a *admitted) offer(c *Conn) {
 	select {
 	case a.conns <- c:
-		<-c.closed
+		<-c.life.Done()
 	case <-a.closed:
 	}
 }

@@ -39,7 +39,7 @@ func (c *Conn) Write(p []byte) (written int, _ error) {
 func (c *Conn) awaitReplyTurn(bytes int) error {
 	select {
 	case c.from.replyTurn <- struct{}{}:
-	case <-c.closed:
+	case <-c.life.Done():
 		return net.ErrClosed
 	}
 	// The source's turn lasts until the bytes are paid for, even if it hangs up. Otherwise it could queue any number of
@@ -52,7 +52,7 @@ func (c *Conn) awaitReplyTurn(bytes int) error {
 	select {
 	case <-paid:
 		return nil
-	case <-c.closed:
+	case <-c.life.Done():
 		return net.ErrClosed
 	}
 }

@@ -18,7 +18,7 @@ const (
 	// MaxBrief bounds the message in a Brief or a Spare.
 	MaxBrief = 128 << 10
 
-	maxClaimsBundle = 64 + MaxBundle*(2+seal.MaxEnvelope)
+	maxClaimsBundle = 64 + MaxBundle*(len(Tag{})+2+seal.MaxEnvelope)
 )
 
 // A Piece is one of the equal parts of an encoded bundle of claims, or the XOR of them all. Any Parts of the pieces give the bundle.

@@ -35,7 +35,7 @@ func TestAMobsQuestionsDoNotHoldUpAModestMirrors(t *testing.T) {
 
 func TestWatchesThatWaitForTheLoopDoNotHoldUpTheQuestionsBehindThem(t *testing.T) {
 	o := &Operator{ctx: t.Context(), agenda: newAgenda()} // its loop never runs
-	s := &session{allowance: admit.Unlimited(), waiting: make(chan struct{}, peerEvents)}
+	s := &session{ctx: t.Context(), allowance: admit.Unlimited(), waiting: make(chan struct{}, peerEvents)}
 	for range 2 * peerEvents {
 		o.watch(s, &wire.Watch{})
 	}

@@ -34,7 +34,7 @@ type visitor struct {
 
 // serveUplink acts on what the porter passes on, until that connection ends. Writes come just as from a relay.
 func (d *door) serveUplink(uplink transport.Conn) error {
-	s := &session{Conn: uplink, seat: -1, own: true, party: ownMirrors, allowance: admit.Unlimited(), waiting: make(chan struct{}, relayEvents)}
+	s := &session{Conn: uplink, ctx: d.ctx, seat: -1, own: true, party: ownMirrors, allowance: admit.Unlimited(), waiting: make(turns, relayEvents)}
 	visitors := map[uint64]*visitor{}
 	defer func() {
 		for _, v := range visitors {
@@ -78,7 +78,7 @@ func (d *door) newVisitor(uplink transport.Conn, first *wire.Relay, caller *wire
 		v.remote.Key, v.remote.Warrant = caller.Key, caller.Warrant
 	}
 	source := d.gate.Hold(first.Source)
-	v.session = &session{Conn: v, seat: -1, allowance: source, party: writers, waiting: source.Turns, watches: d.watches}
+	v.session = &session{Conn: v, ctx: d.ctx, seat: -1, allowance: source, party: writers, waiting: source.Turns, watches: d.watches}
 	d.accepted.Store(v.session, nil)
 	return v
 }

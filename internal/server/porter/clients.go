@@ -32,13 +32,14 @@ func (p *porter) serve(ctx context.Context, settings Settings, calls net.Listene
 	acceptor.Staple(func(int) *cert.CertifiedCheckpoint { return p.greeting.Load() })
 	p.gate.Serve(ctx, calls, func(gated *admit.Conn) {
 		if conn, err := acceptor.Accept(ctx, gated); err == nil {
-			p.converse(ctx, gated, conn)
+			p.converse(gated, conn)
 		}
 	})
 }
 
 // converse serves a connection until it ends.
-func (p *porter) converse(ctx context.Context, gated *admit.Conn, conn transport.Conn) {
+func (p *porter) converse(gated *admit.Conn, conn transport.Conn) {
+	ctx := gated.Context()
 	defer conn.Close()
 	writer := p.writes.Join(conn, gated.Source)
 	defer writer.Leave()
