@@ -3,7 +3,6 @@ package admission
 import (
 	"slices"
 
-	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/core/notifier"
 	"github.com/ark-registry/ark/internal/core/world"
 	"github.com/ark-registry/ark/internal/net/wire"
@@ -25,7 +24,7 @@ func (ac *Controller) Watch(c Client, slot record.Slot) {
 func (ac *Controller) Peek(c Client, m *wire.Peek) {
 	place, taken := ac.watches.take(c.Source(), 1, ac.world.Watches)
 	if !taken {
-		c.Send(&wire.Refusal{ID: m.ID, Reason: wire.Overloaded, RetryMS: int(ac.world.Room.Milliseconds())})
+		ac.refusePeek(c, m, wire.Overloaded)
 		return
 	}
 	ac.ask(ac.open(&ticket{client: c, place: place, peek: m}), notifier.Request{Slot: record.Slot{Name: m.Name}, Kind: notifier.Peek})
@@ -94,7 +93,7 @@ func (ac *Controller) Survey() {
 // certificate: see Hedging. In a backlog that is true of most tickets, so it saves much work.
 func (t *ticket) getsANotice() bool {
 	_, isHedge := t.client.(Hedging)
-	return isHedge && (t.item == nil || !t.item.bundled)
+	return isHedge && !t.isBundled()
 }
 
 // reply sends clients the outcomes that the notifier has worked out.
@@ -115,16 +114,17 @@ func (ac *Controller) answer(t *ticket, reply notifier.Reply) {
 	case reply.Roster != ac.world.Verifier.Roster():
 		ac.ask(t, notifier.Request{Slot: reply.Slot, Kind: reply.Kind, Write: reply.Write, Paid: reply.Paid})
 		return
+	case t.peek != nil && reply.Answer == nil:
+		ac.refusePeek(t.client, t.peek, wire.NotReady)
 	case t.peek != nil:
-		ac.showNewest(t, reply.Answer)
+		ac.deliver(t, reply.Request, &wire.Answer{ID: t.peek.ID, Answer: *reply.Answer})
 	case t.getsANotice():
 		t.client.Send(&wire.Refusal{Record: t.digest, Reason: wire.Elsewhere})
 	case reply.Certified == nil: // This seat has bundled its update since it asked for a notice.
 		ac.ask(t, notifier.Request{Slot: reply.Slot, Paid: true})
 		return
 	default:
-		bundled := t.item != nil && t.item.bundled
-		ac.deliver(t, &wire.Outcome{Slot: reply.Slot, Certified: reply.Certified, Bundled: bundled, Loss: reply.Loss})
+		ac.deliver(t, reply.Request, &wire.Outcome{Slot: reply.Slot, Certified: reply.Certified, Bundled: t.isBundled(), Loss: reply.Loss})
 	}
 	if t.began != 0 {
 		ac.world.Counters.Latency[t.class].Add(ac.world.Now - t.began)
@@ -132,10 +132,6 @@ func (ac *Controller) answer(t *ticket, reply notifier.Reply) {
 	ac.close(t)
 }
 
-func (ac *Controller) showNewest(t *ticket, answer *cert.Answer) {
-	if answer == nil {
-		t.client.Send(&wire.Refusal{ID: t.peek.ID, Reason: wire.NotReady, RetryMS: int(ac.world.Room.Milliseconds())})
-	} else {
-		t.client.Send(&wire.Answer{ID: t.peek.ID, Answer: *answer})
-	}
+func (ac *Controller) refusePeek(c Client, m *wire.Peek, reason wire.Reason) {
+	c.Send(&wire.Refusal{ID: m.ID, Reason: reason, RetryMS: int(ac.world.Room.Milliseconds())})
 }

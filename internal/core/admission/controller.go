@@ -8,7 +8,7 @@
 //   - queueing.go, fair.go and room.go say which writes wait for the lane, in what order, and how many may leave.
 //   - reliance.go, rest.go and letdowns.go say how long a peer's bundle is waited for, before this seat bundles the
 //     write too.
-//   - answers.go has the notifier work out the outcomes, and sends them.
+//   - answers.go has the notifier work out the outcomes, and owed.go sends them as their clients have room.
 //   - opening.go, quotas.go, holds.go and hedges.go ration claims during a registry's opening, and charge sponsors.
 package admission
 
@@ -62,7 +62,7 @@ type Controller struct {
 	nextAge        time.Duration
 	nextSentReview time.Duration
 	hasEntries     bool // an envelope has waited for a draw. Until then, age need not read each ticket's item
-	echoes         echoes
+	owed           owed
 	letdowns       [lanes.Classes]letdowns
 
 	quotas         quotas
@@ -74,7 +74,7 @@ type Controller struct {
 
 // New returns a Controller that refuses all writes until Begin.
 func New(w *world.World) *Controller {
-	ac := &Controller{world: w, quotas: newQuotas(), writes: newWrites(w)}
+	ac := &Controller{world: w, quotas: newQuotas(), writes: newWrites(w), owed: owed{lines: map[Client]*[]debt{}}}
 	ac.notifier = notifier.New(w, ac.reply)
 	return ac
 }
@@ -241,7 +241,7 @@ func (ac *Controller) Tick() {
 		ac.shed(&ac.queues[lanes.Updates])
 		ac.shed(&ac.sponsorsQueue)
 	}
-	ac.sendEchoes()
+	ac.payDebts()
 	ac.age()
 	ac.notifier.Tick()
 }

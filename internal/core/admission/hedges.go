@@ -4,13 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ark-registry/ark/internal/core/executor"
 	"github.com/ark-registry/ark/internal/core/lanes"
-	"github.com/ark-registry/ark/internal/core/notifier"
 	"github.com/ark-registry/ark/internal/core/world"
-	"github.com/ark-registry/ark/internal/net/wire"
-	"github.com/ark-registry/ark/roster"
-	"github.com/ark-registry/ark/seal"
 )
 
 // A hedge is what a seat knows of the others that hold the same claim for a draw.
@@ -68,56 +63,4 @@ func (ac *Controller) leavesToOthers(it *item) bool {
 		wait += ac.world.Patience
 	}
 	return ac.world.Now < it.hedge.asked+wait
-}
-
-// echoes holds back the outcomes of a draw's claims that another seat has bundled, and so has most likely answered.
-// Four in five of a window's outcomes are such repeats, and if they all left at once an update's outcome would wait
-// behind them. Each is built before it waits, since the executor soon forgets its certificates, and a proof from the
-// ledger is larger and does not state the lot.
-type echoes struct {
-	waiting []echo // oldest first
-	pace    world.Pace
-}
-
-type echo struct {
-	to      Client
-	outcome *wire.Outcome
-	roster  *roster.Roster // the roster under which the outcome was built
-}
-
-// echoSpeed is how many echoes are sent in the time that one small claim takes of a lane. At the end of a window the
-// shares have just filled the link, so clients get only their least part of it, and the echoes must fit in that.
-const echoSpeed = 4
-
-// echoesAtOnce is how many leave together.
-const echoesAtOnce = 512
-
-// deliver sends a ticket's outcome, or queues it if another seat has probably sent it already: see echoes.
-func (ac *Controller) deliver(t *ticket, m *wire.Outcome) {
-	if m.Bundled || t.isCopy || t.item == nil || t.item.hedge == nil || t.item.hedge.asked == 0 || len(ac.echoes.waiting) >= executor.MostWaiting/2 {
-		t.client.Send(m)
-	} else {
-		ac.echoes.waiting = append(ac.echoes.waiting, echo{t.client, m, ac.world.Verifier.Roster()})
-	}
-}
-
-func (ac *Controller) sendEchoes() {
-	for e := &ac.echoes; len(e.waiting) > 0 && ac.world.Reached(e.pace.Next(0)); {
-		some := e.waiting[:min(len(e.waiting), echoesAtOnce)]
-		for _, one := range some {
-			ac.sendEcho(one)
-		}
-		clear(some)
-		e.waiting = e.waiting[len(some):]
-		e.pace.Spend(ac.world.Now, world.TimeFor(len(some)*seal.SignatureCost/echoSpeed, ac.rules().ClaimBytes))
-	}
-}
-
-// sendEcho sends an outcome that has waited. If the roster has changed meanwhile, the client might refuse it, so it is made again.
-func (ac *Controller) sendEcho(e echo) {
-	if e.roster == ac.world.Verifier.Roster() {
-		e.to.Send(e.outcome)
-	} else {
-		ac.ask(ac.open(&ticket{client: e.to}), notifier.Request{Slot: e.outcome.Slot})
-	}
 }

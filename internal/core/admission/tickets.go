@@ -33,7 +33,14 @@ type ticket struct {
 	inItem int // where it is among the tickets of its item
 	closed bool
 	isCopy bool // another ticket was waiting for the same write, or that was settled already
+
+	// These are for a ticket that stands for a debt, and so has no item.
+	wasBundled bool // this seat has bundled its write
+	isRemade   bool // its answer is being made again
 }
+
+// isBundled reports whether this seat has bundled the ticket's write.
+func (t *ticket) isBundled() bool { return t.wasBundled || t.item != nil && t.item.bundled }
 
 // without removes a ticket from a list in constant time. Each ticket records its own index in the list, in the field
 // that place returns. Anyone can put tens of thousands of tickets on one item, so a search for each would stop the core
@@ -55,6 +62,9 @@ func (ac *Controller) close(t *ticket) {
 	t.closed = true
 	ac.tickets.remove(t)
 	t.place.end()
+	if t.isRemade {
+		ac.owed.remade--
+	}
 	if t.request != nil {
 		ac.notifier.Withdraw(t.request)
 	}

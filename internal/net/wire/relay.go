@@ -77,6 +77,15 @@ type Taken struct{ Number uint64 }
 
 func (m *Taken) Code(c *codec.Codec) { c.Uint64(&m.Number) }
 
+// Stall tells an operator that one of a relay's clients is not reading its replies as fast as they come, or that this is
+// over. The operator holds that client's outcomes meanwhile.
+type Stall struct {
+	Client uint64
+	Over   bool
+}
+
+func (m *Stall) Code(c *codec.Codec) { c.Uint64(&m.Client); c.Bool(&m.Over) }
+
 // MaxWarrants bounds a Warrants.
 const MaxWarrants = 256
 

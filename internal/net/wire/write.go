@@ -86,6 +86,12 @@ func (m *Outcome) Code(c *codec.Codec) {
 	codec.Optional(&m.Loss, c)
 }
 
+// Weight returns about how many bytes the message takes, in memory or on a connection.
+func (m *Outcome) Weight() int {
+	const proofBytes = 1024
+	return proofBytes + len(m.Certified.Record.Bytes())
+}
+
 // OutcomeSlot reports whether the message that begins with head is an Outcome, and for which slot.
 func OutcomeSlot(head []byte) (slot record.Slot, ok bool) {
 	if len(head) == 0 || head[0] != outcomeType {

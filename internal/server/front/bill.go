@@ -30,12 +30,17 @@ type Bill struct {
 	NoHandshake bool
 
 	envelopes, updates atomic.Int64
+	// sealed is the bytes of the connection's envelopes, less those of the records that it has been sent for them.
+	sealed atomic.Int64
 }
 
 // Add notes the writes that the connection has brought.
 func (b *Bill) Add(m *wire.Submit) {
 	b.envelopes.Add(int64(len(m.Envelopes)))
 	b.updates.Add(int64(len(m.Updates)))
+	for _, e := range m.Envelopes {
+		b.sealed.Add(int64(len(e)))
+	}
 }
 
 // Charge charges the source for a reply that is on its way to the connection.
@@ -51,9 +56,22 @@ func (b *Bill) Charge(source *admit.Source, reply wire.Message) {
 		} else if m.Reason == wire.Spoilt && !loneClaim {
 			source.Claims.Charge(spoiltFine)
 		}
-	case *wire.Outcome: // A small claim of a name that is taken can fetch a large record.
-		source.Writes(m.Slot.Version).Charge(len(m.Certified.Record.Bytes()) / WriteBytes)
-	case *wire.Rosters: // So can one that is sealed for an old roster.
+	case *wire.Outcome:
+		source.Writes(m.Slot.Version).Charge(b.unpaid(m) / WriteBytes)
+	case *wire.Rosters: // A small claim that is sealed for an old roster can fetch many changes.
 		source.Requests.Charge(len(m.Changes))
 	}
+}
+
+// unpaid returns how many bytes of an outcome's record the source is to be charged for. A small claim of a name that
+// is taken can fetch a large record. But a claimant has already paid for as many bytes as it has sent. If its own
+// records were charged again, the winners of a draw would leave it in debt for minutes.
+func (b *Bill) unpaid(m *wire.Outcome) int {
+	size := int64(len(m.Certified.Record.Bytes()))
+	if m.Slot.Version > 1 {
+		return int(size)
+	}
+	paid := min(max(b.sealed.Load(), 0), size)
+	b.sealed.Add(-paid)
+	return int(size - paid)
 }

@@ -2,12 +2,15 @@ package operator
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/ark-registry/ark/internal/core/admission"
+	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/pace"
 	"github.com/ark-registry/ark/internal/server/front"
+	"github.com/ark-registry/ark/record"
 )
 
 // An outbox sends the loop's messages from another goroutine, in the order in which they were added. To encode a reply and wake its
@@ -16,6 +19,8 @@ import (
 type outbox struct {
 	gathered []letter // only the loop uses it
 	batches  chan []letter
+	// answerBytes is the weight of the answers that it holds, which their connections do not show yet.
+	answerBytes atomic.Int64
 }
 
 type letter struct {
@@ -27,10 +32,28 @@ type letter struct {
 // in no more requests than it can answer.
 const outboxBatches, batchLetters = 256, 256
 
+// mostAnswerBytes is the weight of answers in an outbox at which every client counts as backed up. It bounds by how
+// much a connection's queue can overshoot its room.
+const mostAnswerBytes = 4 << 20
+
+// weightOf returns about how large an answer is, or 0 for any other message.
+func weightOf(m wire.Message) int64 {
+	switch m := m.(type) {
+	case *wire.Outcome:
+		return int64(m.Weight())
+	case *wire.Answer:
+		return record.MaxData
+	}
+	return 0
+}
+
 func newOutbox() *outbox { return &outbox{batches: make(chan []letter, outboxBatches)} }
 
 // add queues a message, which may wait until the next flush. Only the loop may call it.
 func (b *outbox) add(ctx context.Context, to front.Sender, m wire.Message) {
+	if weight := weightOf(m); weight > 0 {
+		b.answerBytes.Add(weight)
+	}
 	if b.gathered = append(b.gathered, letter{to, m}); len(b.gathered) == batchLetters {
 		b.flush(ctx)
 	}
@@ -64,7 +87,11 @@ func (b *outbox) deliver(ctx context.Context, send func([]letter), rest time.Dur
 		for len(b.batches) > 0 && len(letters) < batchLetters {
 			letters = append(letters, <-b.batches...)
 		}
-		if send(letters); rest > 0 && len(letters) < batchLetters {
+		send(letters)
+		for _, l := range letters {
+			b.answerBytes.Add(-weightOf(l.message))
+		}
+		if rest > 0 && len(letters) < batchLetters {
 			pace.Sleep(ctx, rest)
 		}
 	}
@@ -84,3 +111,8 @@ type viaOutbox struct {
 }
 
 func (c viaOutbox) Send(m wire.Message) { c.operator.toClients.add(c.operator.ctx, c.Client, m) }
+
+// IsBackedUp implements admission.Outlet.
+func (c viaOutbox) IsBackedUp() bool {
+	return c.operator.toClients.answerBytes.Load() > mostAnswerBytes || transport.IsBackedUp(c.Client)
+}

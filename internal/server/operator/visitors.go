@@ -3,27 +3,16 @@ package operator
 import (
 	"net"
 	"sync"
-	"time"
 
 	"github.com/ark-registry/ark/internal/net/admit"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
 )
 
-// The operator begins no request from the porter while more than mostBacklog of replies waits on the way there. Small
-// requests can draw large replies faster than a porter that is short of processor takes them, and an overflow would end
-// every client's connection.
-const mostBacklog, backlogPause = 16 << 20, 10 * time.Millisecond
-
-// Watches are answered long after they were begun, and tens of thousands can fall due together. If more than
-// mostForWatches bytes are waiting on the uplink when a watcher's outcome is ready, the watcher loses its connection,
-// as a client that does not read would.
-const mostForWatches = 4 * mostBacklog
-
 // A visitor is a stranger whose connection the porter holds. It has a goroutine only while one of its requests is being
 // handled, since the garbage collector must scan every goroutine's stack.
 type visitor struct {
-	uplink  transport.Conn
+	uplink  *session
 	number  uint64 // the number by which the porter knows it
 	remote  transport.Remote
 	session *session
@@ -34,7 +23,7 @@ type visitor struct {
 
 // serveUplink acts on what the porter passes on, until that connection ends. Writes come just as from a relay.
 func (d *door) serveUplink(uplink transport.Conn) error {
-	s := &session{Conn: uplink, ctx: d.ctx, seat: -1, own: true, party: ownMirrors, allowance: admit.Unlimited(), waiting: make(turns, relayEvents)}
+	s := &session{Conn: uplink, socket: uplink, ctx: d.ctx, seat: -1, own: true, party: ownMirrors, allowance: admit.Unlimited(), waiting: make(turns, relayEvents)}
 	visitors := map[uint64]*visitor{}
 	defer func() {
 		for _, v := range visitors {
@@ -55,7 +44,7 @@ func (d *door) serveUplink(uplink transport.Conn) error {
 		}
 		v := visitors[request.Client]
 		if v == nil {
-			v = d.newVisitor(uplink, request, enclosed.Caller)
+			v = d.newVisitor(s, request, enclosed.Caller)
 			visitors[request.Client] = v
 		}
 		if d.enqueue(v, request); enclosed.IsEnd() {
@@ -72,13 +61,13 @@ func enclosedIn(m wire.Message) (request *wire.Relay, enclosed *wire.Enclosed) {
 }
 
 // newVisitor takes a client's first request, and its key if it has shown one.
-func (d *door) newVisitor(uplink transport.Conn, first *wire.Relay, caller *wire.Caller) *visitor {
+func (d *door) newVisitor(uplink *session, first *wire.Relay, caller *wire.Caller) *visitor {
 	v := &visitor{uplink: uplink, number: first.Client}
 	if caller != nil {
 		v.remote.Key, v.remote.Warrant = caller.Key, caller.Warrant
 	}
 	source := d.gate.Hold(first.Source)
-	v.session = &session{Conn: v, ctx: d.ctx, seat: -1, allowance: source, party: writers, waiting: source.Turns, watches: d.watches}
+	v.session = &session{Conn: v, socket: v, ctx: d.ctx, seat: -1, allowance: source, party: writers, waiting: source.Turns, watches: d.watches}
 	d.accepted.Store(v.session, nil)
 	return v
 }
@@ -128,8 +117,7 @@ func (d *door) handleEnclosed(v *visitor, enclosed *wire.Enclosed) error {
 		return err
 	}
 	admit.GiveWay(len(enclosed.Body))
-	for transport.Backlog(v.uplink) > mostBacklog && d.pause(backlogPause) {
-	}
+	d.awaitRoom(v.uplink)
 	m, err := wire.Decode(enclosed.Body)
 	if err != nil {
 		return err
@@ -171,10 +159,6 @@ var bodies = sync.Pool{New: func() any { return new([]byte) }}
 // Send implements transport.Conn. If a reply cannot be encoded for the uplink, only this visitor's connection ends.
 // Failing in the uplink itself would end every visitor's.
 func (v *visitor) Send(m wire.Message) {
-	if _, isWatched := m.(*wire.Outcome); isWatched && transport.Backlog(v.uplink) > mostForWatches {
-		v.Close()
-		return
-	}
 	body := bodies.Get().(*[]byte)
 	defer bodies.Put(body)
 	var err error
@@ -184,6 +168,9 @@ func (v *visitor) Send(m wire.Message) {
 	}
 	v.send(&wire.Enclosed{Body: *body})
 }
+
+// IsBackedUp is for transport.IsBackedUp.
+func (v *visitor) IsBackedUp() bool { return relayed{mirror: v.uplink, number: v.number}.IsBackedUp() }
 
 // Recv implements transport.Conn. Nobody calls it, since a visitor's requests come by the uplink.
 func (v *visitor) Recv() (wire.Message, error) { return nil, net.ErrClosed }

@@ -34,7 +34,7 @@ func TestAVisitorsRequestWaitsWhileThePorterIsBehindWithReplies(t *testing.T) {
 		porter, uplink := pipe(t)
 		d := &door{Operator: &Operator{ctx: t.Context()}, gate: admit.NewGate(admit.Default())}
 		d.snapshot.Store(new(snapshot))
-		v := d.newVisitor(uplink, &wire.Relay{Client: 1}, nil)
+		v := d.newVisitor(&session{Conn: uplink, socket: uplink}, &wire.Relay{Client: 1}, nil)
 		replies := 0
 		for ; transport.Backlog(uplink) <= mostBacklog; replies++ {
 			v.Send(&wire.Padding{Size: 60_000})

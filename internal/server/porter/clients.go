@@ -91,6 +91,9 @@ func (r *reader) Send(m wire.Message) {
 	}
 }
 
+// IsBackedUp is for transport.IsBackedUp.
+func (r *reader) IsBackedUp() bool { return transport.IsBackedUp(r.conn) }
+
 // Close implements relay.Client.
 func (r *reader) Close() error {
 	defer r.judging.Do(func() { close(r.judged) })

@@ -33,7 +33,7 @@ var Uplink = transport.Limits{Message: wire.MaxMessage, Queue: 64 << 20, Idle: 2
 
 // New returns a Relay for an operator's own porter, which needs no warrant.
 func New(shard front.Shard) *Relay {
-	return &Relay{shard: shard, callers: map[uint64]*Caller{}, requests: map[uint64]*request{}, shares: map[*admit.Source]int{}}
+	return &Relay{shard: shard, callers: map[uint64]*Caller{}, requests: map[uint64]*request{}, shares: map[*admit.Source]int{}, stalled: map[*Caller]bool{}}
 }
 
 // A Relay passes on the writes of one shard.
@@ -49,6 +49,9 @@ type Relay struct {
 	requests map[uint64]*request   // those that the operator has yet to take
 	shares   map[*admit.Source]int // their cost, for each source
 	cost     int                   // their cost in all
+
+	stalled       map[*Caller]bool // those whose outcomes the operator has been told to hold
+	watchesStalls bool             // endStalls is due to be called
 }
 
 type request struct {
@@ -267,6 +270,7 @@ func (r *Relay) reply(caller uint64, m wire.Message) {
 	c.bill.Charge(c.source, m)
 	if !gone {
 		c.client.Send(c.abridger.Load().Abridge(m))
+		r.noteStall(c)
 	}
 }
 
@@ -277,6 +281,7 @@ func (r *Relay) hangUp() {
 	r.uplink, r.operator, r.callers, r.cost = nil, nil, map[uint64]*Caller{}, 0
 	clear(r.requests)
 	clear(r.shares)
+	clear(r.stalled)
 	r.mu.Unlock()
 	for _, c := range callers {
 		c.client.Close()
