@@ -8,10 +8,6 @@
 
 **The cause.** The operator begins no request while 16 MB wait on the uplink to its porter. But a watch is answered long after it has begun. Those outcomes came to more than the 256 MB that the uplink may queue, and were made faster than the porter took them.
 
-**The fix.** A watcher whose outcome finds more than 64 MB waiting loses its own connection.
-
-**The cost.** An honest mirror whose outcome comes at that moment must call again.
-
-**What is left.** The uplink for writes has no such rule. Many copies of one write that wait for a large outcome might fill it in the same way. That has not been tried.
+**The fix.** At first, a watcher whose outcome found more than 64 MB waiting lost its own connection. [Every answer now waits for room](../answers-that-wait.md).
 
 **The test.** `TestWatchesThatFallDueTogetherEndNobodyElsesConnection` in internal/server/porter.
