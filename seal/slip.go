@@ -1,6 +1,7 @@
 package seal
 
 import (
+	"bytes"
 	"crypto/sha256"
 
 	"github.com/ark-registry/ark/internal/merkle"
@@ -141,15 +142,24 @@ func (h *Hashed) Digest() record.Digest { return h.digest }
 // Identity returns the envelope's identity.
 func (h *Hashed) Identity() record.Digest { return h.identity }
 
+// In returns the envelope as another copy of it has it, which must have the same identity. The result keeps none of
+// h's memory, and Slips leaves it whole.
+func (h *Hashed) In(other Envelope) *Hashed {
+	if bytes.Equal(h.Envelope, other) {
+		return &Hashed{Envelope: other, digest: h.digest, identity: h.identity}
+	}
+	return &Hashed{Envelope: other, digest: other.Digest(), identity: h.identity}
+}
+
 // Slips returns a seat's slip of each envelope. One that is not whole is left as it is.
 func Slips(envelopes []*Hashed, seat int) []Envelope {
-	bytes := 0
+	size := 0
 	for _, e := range envelopes {
 		if e.tree != nil {
-			bytes += rootEnd + ShareSize + deepest*sha256.Size + len(e.body(e.seats()))
+			size += rootEnd + ShareSize + deepest*sha256.Size + len(e.body(e.seats()))
 		}
 	}
-	slips, buf := make([]Envelope, len(envelopes)), make(Envelope, 0, bytes)
+	slips, buf := make([]Envelope, len(envelopes)), make(Envelope, 0, size)
 	var path [deepest]record.Digest
 	for i, e := range envelopes {
 		if slips[i] = e.Envelope; e.tree != nil {

@@ -37,6 +37,8 @@ var (
 	floor atomic.Int64
 	// forRushes is the headroom up to which perTracedInARush applies.
 	forRushes atomic.Int64
+	// machine is the bytes of the machine's memory, or 0 if that is not known.
+	machine atomic.Int64
 	// givenLimit is what GOMEMLIMIT allows.
 	givenLimit = debug.SetMemoryLimit(-1)
 )
@@ -73,7 +75,11 @@ func Reserve(bytes int) {
 
 // AllowForRushes gives a heap with many pointers more room. A flooded operator's collector would otherwise be at work for much of
 // the time, and every vote that meets it is late: see journal/votes-under-load.md. It takes the bytes of the machine's memory, or 0.
-func AllowForRushes(memory uint64) { forRushes.Store(int64(min(memory/memoryShare, mostForARush))) }
+// Headroom is then also kept within that memory: see ceilingFor.
+func AllowForRushes(memory uint64) {
+	forRushes.Store(int64(min(memory/memoryShare, mostForARush)))
+	machine.Store(int64(memory))
+}
 
 // roomFor returns the headroom of a heap in which the collector must trace so many bytes.
 func roomFor(traced int64) int64 {
@@ -103,9 +109,20 @@ func setCeiling() {
 	metrics.Read(stacks)
 	live, _ := heap()
 	meant := max(live, smallestHeap) * int64(100+percent()) / 100
-	if ceiling := min(givenLimit, 2*(meant+int64(stacks[0].Value.Uint64()))); isFarFrom(ceiling, "/gc/gomemlimit:bytes") {
+	if ceiling := min(givenLimit, ceilingFor(live, meant, int64(stacks[0].Value.Uint64()))); isFarFrom(ceiling, "/gc/gomemlimit:bytes") {
 		debug.SetMemoryLimit(ceiling)
 	}
+}
+
+// ceilingFor returns the ceiling for a heap that is meant to grow from live to meant. It keeps to three quarters of the
+// machine's memory, since garbage must not get the process killed. But it always leaves the least headroom, or a heap
+// that is larger than that would be collected without a pause.
+func ceilingFor(live, meant, stacks int64) int64 {
+	ceiling := 2 * (meant + stacks)
+	if memory := machine.Load(); memory > 0 {
+		return min(ceiling, max(memory/4*3, floor.Load()+stacks, (live+stacks)*(100+leastPercent)/100))
+	}
+	return ceiling
 }
 
 // isFarFrom reports whether a setting of the runtime's is more than an eighth from what is wanted. Smaller differences

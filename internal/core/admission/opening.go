@@ -56,6 +56,18 @@ func (ac *Controller) park(t *ticket) {
 	if place, taken := ac.parked.take(t.client.Source(), 1, executor.MostWaiting); taken {
 		t.place.end()
 		t.place = place
+		t.item.shareEnvelope()
+	}
+}
+
+// shareEnvelope has an item that waits for a draw use its bundle's copy of the envelope. Parked tickets are bounded in
+// number only, and with their clients' copies they would hold the window a second time.
+func (it *item) shareEnvelope() {
+	for _, at := range it.carriers {
+		if at.Bundle.Waits && at.Bundle.Due.Has(at.Index) && it.envelope != nil {
+			it.envelope = it.envelope.In(at.Bundle.Envelopes[at.Index])
+			return
+		}
 	}
 }
 

@@ -11,6 +11,7 @@
 //	contest.go  rank the claims for each name by the lot, and check the best one's signatures
 //	batches.go  choose which signatures are checked together
 //	draw.go     give each slot to one record, and endorse the winners
+//	slices.go   store a large block's proofs and winners a slice at a time
 //	verdicts.go say what has become of each claim
 //	losses.go   vouch for the records that claims have lost to, which spares their claimants a lookup
 //	bills.go    count what each sponsor has entered and won
@@ -87,6 +88,7 @@ type Executor struct {
 
 	lags         lags
 	throttle     throttle
+	slice        slice
 	forgers      forgers
 	decidedRaces decidedRaces
 
@@ -299,7 +301,7 @@ func (ex *Executor) Tick() {
 	ex.noteTrailing()
 	// After a stall many blocks are ready at once. Drawing them all in one turn would delay this operator's votes and
 	// cause another stall, so each turn draws a limited number of items.
-	for items := 0; len(ex.jobs) > 0 && ex.jobs[0].stage == opened && (items < ex.session.Stint(drawnAtOnce) || ex.session.Reached(ex.session.Now+1)); {
+	for items := 0; len(ex.jobs) > 0 && ex.jobs[0].stage == opened && !ex.sliceIsFull() && (items < ex.session.Stint(drawnAtOnce) || ex.session.Reached(ex.session.Now+1)); {
 		if items += min(ex.jobs[0].items, drawnAtOnce); ex.draw(ex.jobs[0]) {
 			ex.vouchForLosses(ex.jobs[0])
 			ex.jobs[0], ex.jobs = nil, ex.jobs[1:]

@@ -16,8 +16,30 @@ type Update struct {
 	Checkpoint cert.Checkpoint
 
 	base   *cert.CertifiedCheckpoint
-	pages  []page
 	change *tree.Change
+
+	// A draw's checkpoint can have hundreds of megabytes of records. So only the first slice of its pages keep their
+	// rows, and the others are bound again as they are written.
+	pages   []page
+	records []*record.Record
+	backs   []place // of each record's version before
+	firsts  []int   // the first record of each slice, and then the number of records
+}
+
+// slicePages is how many pages are held and written together.
+const slicePages = 64
+
+// slice returns one slice of the update's pages, with their rows.
+func (u *Update) slice(number int) []page {
+	if number == 0 {
+		return u.pages[:min(len(u.pages), slicePages)]
+	}
+	again := binder{time: u.Checkpoint.Time}
+	for i := u.firsts[number]; i < u.firsts[number+1]; i++ {
+		again.add(u.records[i], u.backs[i])
+	}
+	again.close()
+	return again.pages
 }
 
 // Prepare is PrepareAt for a checkpoint that has no time.
@@ -51,6 +73,7 @@ func (l *Ledger) prepare(records []*record.Record, time uint64) (*Update, error)
 	if err != nil {
 		return nil, err
 	}
+	u := &Update{base: base, records: records, backs: make([]place, len(records)), firsts: []int{0}}
 	for i, r := range records {
 		prev := withFirstRoster(entries[i], slots[i].Name, l.firstRoster)
 		if i > 0 && slots[i-1].Name == slots[i].Name {
@@ -62,11 +85,18 @@ func (l *Ledger) prepare(records []*record.Record, time uint64) (*Update, error)
 		if err := follows(r, prev.Leaf); err != nil {
 			return nil, err
 		}
-		entries[i] = pages.add(r, prev.Place)
+		entries[i], u.backs[i] = pages.add(r, prev.Place), prev.Place
+		closed := len(pages.pages)
+		if closed == slicePages*len(u.firsts) {
+			u.firsts = append(u.firsts, i)
+		}
+		if closed > slicePages {
+			pages.pages[closed-1].rows = nil
+		}
 	}
 	pages.close()
 
-	u := &Update{base: base, pages: pages.pages}
+	u.pages, u.firsts = pages.pages, append(u.firsts, len(records))
 	if u.change, err = l.tree.Prepare(entries); err != nil {
 		return nil, err
 	}
@@ -109,7 +139,9 @@ func (l *Ledger) commit(u *Update, certificate *cert.Quorum) error {
 	if err := l.tree.Refit(u.change); err != nil {
 		return err
 	}
-	l.failed = l.putPages(u.base.Pages, u.pages)
+	for number := 0; number < len(u.firsts)-1 && l.failed == nil; number++ {
+		l.failed = l.putPages(u.base.Pages+uint64(number*slicePages), u.slice(number))
+	}
 	if l.failed == nil {
 		l.failed = l.step(&cert.CertifiedCheckpoint{Checkpoint: u.Checkpoint, Certificate: certificate}, u.change)
 	}
