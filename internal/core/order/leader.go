@@ -54,11 +54,22 @@ func (l *Log) proposal(b *wire.Block) *wire.Proposal {
 
 func (l *Log) hasReportsAfter(parent Position) bool {
 	for seat := range int(l.session.Size) {
-		if in := &l.inboxes[seat]; max(parent.Next[seat], in.start) < in.next && l.mayPropose(seat) {
+		if l.nextToTake(&l.turns, seat, parent.Next[seat]) != nil {
 			return true
 		}
 	}
 	return false
+}
+
+// nextToTake returns the report that follows a seat's last one in the leader's blocks, or nil if that has not come or
+// must wait. The leader takes it once it is due, and sooner if it has heard it.
+func (l *Log) nextToTake(t *turns, seat int, next uint64) *wire.Report {
+	in := &l.inboxes[seat]
+	r := in.reports[max(next, in.start)]
+	if r == nil || !l.mayPropose(seat) || r.heard == 0 && !l.session.Reached(l.dueAt(t, r.Report)) {
+		return nil
+	}
+	return r.Report
 }
 
 // mayPropose reports whether the other operators would prepare a block with more of a seat's reports now. They refuse
@@ -71,11 +82,15 @@ func (l *Log) mayPropose(seat int) bool {
 // that after a stall the first block is decided soon, and no block takes long to execute.
 func (l *Log) blockAfter(parent Position) *wire.Block {
 	b := &wire.Block{Epoch: l.session.Epoch, View: l.number, Height: parent.Height + 1, Parent: parent.Digest, Next: parent.Next}
+	t := l.turns // The real ones are spent when the block is prepared.
 	for seat := range int(l.session.Size) {
-		in, room := &l.inboxes[seat], wire.SeatBytes/8
-		for r := in.reports[max(b.Next[seat], in.start)]; r != nil && r.heard != 0 && room > 0 && l.mayPropose(seat); r = in.reports[b.Next[seat]] {
-			b.Reports, room = append(b.Reports, r.Report), room-r.Size()
-			b.Next[seat] = r.Number + 1
+		for room := wire.SeatBytes / 8; room > 0; {
+			r := l.nextToTake(&t, seat, b.Next[seat])
+			if r == nil {
+				break
+			}
+			b.Reports, b.Next[seat], room = append(b.Reports, r), r.Number+1, room-r.Size()
+			l.spendTurn(&t, r, l.session.Now)
 		}
 	}
 	return b

@@ -68,10 +68,11 @@ func (l *Log) Accept(lives wire.Lives) {
 	}
 }
 
-// isNear reports whether a life is within one of the seat's newest. An operator that votes from its disk may be in the
-// life before, and a peer whose executor is ahead may relay a report of the life after.
+// isNear reports whether the operator keeps the reports of a life. An operator that votes from its disk may be in the
+// life before its newest. A peer whose executor is behind may relay a report of the life before that, and one whose
+// executor is ahead a report of the life after the newest.
 func (l *Log) isNear(seat int, life cert.Life) bool {
-	return life+1 >= l.lives[seat] && life <= l.lives[seat]+1
+	return life+2 >= l.lives[seat] && life <= l.lives[seat]+1
 }
 
 // hasRoomFor reports whether an undecided report's number is near enough to the log's for the operator to keep it. That

@@ -19,6 +19,9 @@ type probes struct {
 	probedAt time.Duration
 	// missed holds, for each seat, the share of the latest probes that got a quorum of receipts without that seat's.
 	missed [roster.MaxSeats]float64
+	// twoFaced holds the seats that have signed rival reports. Their receipts do not count, since the leader may have been
+	// shown the rivals.
+	twoFaced roster.Set
 }
 
 // A probe follows the receipts that find one claim of a bundle good. The claim is picked by the clock's nanoseconds, so
@@ -67,7 +70,7 @@ func (l *Log) probesIn(r *wire.Report, f func(p *probe, good bool)) {
 		}
 		at := slices.IndexFunc(l.open, func(p probe) bool { return p.key == receipt.Bundle })
 		if at >= 0 {
-			f(&l.open[at], receipt.Good.Has(l.open[at].item))
+			f(&l.open[at], receipt.Good.Has(l.open[at].item) && !l.twoFaced.Has(r.Seat()))
 		}
 	}
 }
@@ -148,7 +151,7 @@ type supply struct {
 // one already.
 func (l *Log) noteSupplied(b *wire.Block) {
 	if l.supplied.block == nil {
-		l.supplied = supply{b, l.session.Now, l.blocks[b.Digest()] != nil}
+		l.supplied = supply{b, l.session.Now, l.block(b.Height, b.Digest()) != nil}
 	}
 }
 

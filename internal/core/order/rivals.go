@@ -58,7 +58,7 @@ func (l *Log) showRival(peer int, prepare cert.Entry) {
 
 // rivalOf returns another signed block at the height of a prepare, or nil.
 func (l *Log) rivalOf(prepare cert.Entry) *wire.Passed {
-	if own := l.blocks[l.vouched[prepare.Number].Digest]; l.isVouched(own) && own.Height == prepare.Number && own.Digest() != prepare.Digest {
+	if own := l.block(prepare.Number, l.vouched[prepare.Number].Digest); l.isVouched(own) && own.Height == prepare.Number && own.Digest() != prepare.Digest {
 		return l.passed(own)
 	}
 	return nil

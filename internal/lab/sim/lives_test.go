@@ -47,7 +47,7 @@ var lives = []mutation{
 	{"giving no receipts again in its new life", sessionGo, "^TestAnOperatorThatHelpsGivesItsReceiptsAgain$", []string{"undecided < own.Start() &&", "false &&"}},
 	{"not sending a bundle to a seat's new life", "lanes/reports.go", "^TestABundleIsSentAgainToASeatThatHasRejoined$", []string{"l.forgetReceipts(r.Seat())", ""}},
 	{"hearing the birth of a life that the log has not accepted", orderLivesGo, theAttack("ByShowingTheLeaderOneBirthAfterAnother"), []string{
-		"return life+1 >= l.lives[seat] && life <= l.lives[seat]+1", "return true", "for life := l.lives[seat];", "for life := cert.LifeOf(in.end);"}},
+		"return life+2 >= l.lives[seat] && life <= l.lives[seat]+1", "return true", "for life := l.lives[seat];", "for life := cert.LifeOf(in.end);"}},
 	{"bearing with a leader that signs two blocks in two lives", rivalsGo, theAttack("ByFalseBlocksInTwoLives"), []string{"rival := l.rivalOf(m.Signed().Entry)\n", "var rival *wire.Passed\n"}},
 	{"repairing in any order while a rejoin waits", clerkGo, theAttack("ByCrowdingOutTheRepairsThatARejoinNeeds"), []string{"c.marks.AwaitFirsts(awaited)", ""}},
 	{"pacing retransmissions across sessions", sessionGo, "^TestEpochsInQuickSuccessionWaitForNoRetransmission$", []string{"n.peers.Begin()", "n.peers.Interrupt(w.Size.All())"}},

@@ -80,7 +80,7 @@ var verdict = regexp.MustCompile(`(?:-seed (\d+)|the attack worked) .*`)
 // Without -mutate this only checks that each mutation still fits the code. The judges are ordinary tests of this package, so its
 // own run shows that they pass without a mutation. Only a seed may lie beyond those that it runs.
 func TestMutationsAreCaught(t *testing.T) {
-	mutations := slices.Concat(safety, progress, handovers, admitting, basing, dealing, windows, fairness, opening, awaiting, lives, backlogs, sponsoring, proving, standstills, metering, timekeeping, budgets)
+	mutations := slices.Concat(safety, progress, duties, handovers, admitting, basing, dealing, windows, fairness, opening, awaiting, lives, backlogs, sponsoring, proving, standstills, metering, timekeeping, budgets)
 	if !*runMutants {
 		for _, m := range mutations {
 			t.Run(m.name, func(t *testing.T) { m.apply(t) })
