@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/core/ballot"
 	"github.com/ark-registry/ark/roster"
 )
@@ -14,6 +15,14 @@ type lags struct {
 	certifiedTo uint64        // the highest block of which any list of winners has a certificate
 	trailsUntil time.Duration // see Trails
 	heldUpAt    time.Duration // when the oldest block was last waiting for a bundle or for shares
+	missing     []missing     // for the certificates that have waited in the last Window, oldest first
+}
+
+// missing holds the seats that have yet to endorse something whose certificate has had to wait.
+type missing struct {
+	entry cert.Entry
+	seats roster.Set
+	until time.Duration // when they count as absent
 }
 
 // A poll holds the endorsements of a list of winners or of a checkpoint.
@@ -28,24 +37,48 @@ func (ex *Executor) count(p *poll, v ballot.Vote) bool {
 	completed, evidence := p.Add(v, ex.session.Size)
 	ex.session.Accuse(evidence)
 	if completed {
-		ex.noteAbsent(p)
+		ex.noteMissing(p)
 	}
 	return completed
 }
 
-// noteAbsent notes the seats that a new certificate lacks, if it has waited FetchAfter for its last endorsement. Any of
+// noteMissing notes the seats that a new certificate lacks, if it has waited FetchAfter for its last endorsement. Any of
 // them could have ended that wait.
-func (ex *Executor) noteAbsent(p *poll) {
-	absent, recent := ex.session.Size.All(), 0
+//
+// They may be liars. But liars can also make four honest operators that late, by keeping bundles and votes from them,
+// and then pose as the slow ninth. So a seat counts as absent only if it has not endorsed a whole Window after the
+// first eight did. Liars who keep within that keep their lanes, and no certificate waits longer.
+func (ex *Executor) noteMissing(p *poll) {
+	sess := ex.session
+	seats, recent, eighth := sess.Size.All(), 0, time.Duration(0)
 	for _, m := range p.Quorum.Members {
-		absent = absent.Without(m.Header.Seat)
-		if ex.session.Now < p.came[m.Header.Seat]+ex.session.FetchAfter {
+		seats = seats.Without(m.Header.Seat)
+		if came := p.came[m.Header.Seat]; sess.Now < came+sess.FetchAfter {
 			recent++
+		} else {
+			eighth = max(eighth, came)
 		}
 	}
 	if recent == 1 {
-		ex.Absent |= absent
+		ex.lags.missing = append(ex.lags.missing, missing{p.Quorum.Entry, seats, eighth + sess.Window})
 	}
+}
+
+// excuse takes any endorsement, even one that comes after its list or checkpoint has been forgotten.
+func (g *lags) excuse(v ballot.Vote) {
+	for i := range g.missing {
+		if m := &g.missing[i]; m.entry == v.Entry() {
+			m.seats = m.seats.Without(v.Seat())
+		}
+	}
+}
+
+// noteLags is called in each Tick.
+func (ex *Executor) noteLags() {
+	for g := &ex.lags; len(g.missing) > 0 && ex.session.Reached(g.missing[0].until); g.missing = g.missing[1:] {
+		ex.Absent |= g.missing[0].seats
+	}
+	ex.noteTrailing()
 }
 
 // noteOvertaken notes how far the peers have got with a list of some block's winners.

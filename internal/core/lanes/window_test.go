@@ -6,6 +6,7 @@ import (
 
 	"github.com/ark-registry/ark/internal/core/world"
 	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/seal"
 )
 
@@ -50,5 +51,43 @@ func TestASeatBundlesNothingWhileItsOwnWindowIsFull(t *testing.T) {
 	}
 	if r.Finished(r.height); !r.Free(Claims) {
 		t.Error("the window has not opened")
+	}
+}
+
+func TestANarrowedWindowGrowsBackEvenly(t *testing.T) {
+	r := newRig(t)
+	whole := r.window(1)
+	r.Narrow(world.One(1))
+	for _, want := range []int{whole / 16, whole / 2, whole} {
+		if r.window(1) != want || r.window(2) != whole {
+			t.Errorf("the window is %d, not %d", r.window(1), want)
+		}
+		r.Pass(r.Backlog / 2)
+	}
+}
+
+// The log counts a bundle against its lane even at the operators that the lane's seat has left out.
+func TestABundleThatNeverCameFillsItsLanesWindow(t *testing.T) {
+	r := newRig(t)
+	for id := range byte(r.window(1)/(wire.MaxBundle*seal.SignatureCost) + 1) {
+		r.Need(wire.BundleKey{Seat: 1, Count: wire.MaxBundle, ID: record.Digest{id}}, wire.All(wire.MaxBundle), 0)
+	}
+	if r.isOpen(1) {
+		t.Error("the window is open")
+	}
+}
+
+func TestAStandstillOfTheLogShutsAWindowOnlyUntilItsReceiptsAreDecided(t *testing.T) {
+	r := newRig(t)
+	r.Roster.Rules.ClaimBytes = 20 * r.envelope.Cost()
+	var reports []*wire.Report
+	for r.isOpen(1) {
+		r.send(1)
+		r.Pass(100 * ms)
+		report := r.report(0)
+		reports = append(reports, r.Report(r.Self, *report))
+	}
+	if r.Decide(&wire.Block{Height: 1, Reports: reports}); r.sharedRates[Claims].lanes[1].open != 0 {
+		t.Errorf("%d is still open", r.sharedRates[Claims].lanes[1].open)
 	}
 }
