@@ -18,3 +18,25 @@ func beg(p *player) {
 		return m
 	}})
 }
+
+// tarry makes the honest operators who must fetch the gang's bundles as late as it can. While the gang leads, they see its receipts
+// only in a block. The member answers each request just before another holder would be asked, so that it never counts as
+// having failed.
+func tarry(p *player) {
+	p.Learn(liar.Trick{Out: func(c *liar.Conn, m wire.Message) wire.Message {
+		if !c.Among(p.Honest()) {
+			return m
+		}
+		switch m := m.(type) {
+		case *wire.Reports:
+			if p.gangLeads() {
+				return nil
+			}
+		case *wire.Copy:
+			p.lies.Add(1)
+			c.Later(core.FetchAfter*3/4, p.lane.restore(m))
+			return nil
+		}
+		return m
+	}})
+}

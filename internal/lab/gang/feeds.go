@@ -44,15 +44,9 @@ func loiter(p *player) {
 	}})
 }
 
-// hush keeps the honest seats' brakes as tight as it can, by never saying that it is hindered.
-func hush(p *player) { p.sendHeartbeatsAs(false) }
-
-// wail loosens the honest seats' brakes while an operator is overloaded, by always saying that it is hindered.
-func wail(p *player) { p.sendHeartbeatsAs(true) }
-
-// sendHeartbeatsAs has the seat say whether it is hindered, and that every peer's link is jammed.
-func (p *player) sendHeartbeatsAs(hindered bool) {
-	p.falsifyHeartbeats(func(h *wire.Heartbeat) { h.Hindered, h.Jammed = hindered, p.others() })
+// grumble has the seat say that every peer's link is jammed. An operator asks such a seat first for a copy of its bundles.
+func grumble(p *player) {
+	p.falsifyHeartbeats(func(h *wire.Heartbeat) { h.Jammed = p.others() })
 }
 
 // falsifyHeartbeats has the seat send all but its fellows an altered copy of each heartbeat.

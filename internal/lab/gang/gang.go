@@ -1,15 +1,17 @@
 // Package gang holds the lab's determined liars. They work to an aim, such as delaying or stealing claims, with their
-// seats, their mirrors and a mob of anonymous addresses, and they leave no evidence. journal/third-liars.md says what
+// seats, their mirrors and a mob of anonymous addresses, and with one exception they leave no evidence. journal/third-liars.md says what
 // each aim achieves.
 //
 // An aim is a list of moves, and aims.go has the lists. A move is a liar.Trick, or something that a member of the gang
 // does unprompted:
 //
 //	silence.go  helping with nothing but the gang's own bundles
-//	lanes.go    what the gang bundles, and who gets it
-//	feeds.go    misleading the honest seats' feeds and brakes
-//	copies.go   filling the honest seats' links with copies
+//	lanes.go    what the gang bundles, and who gets it; tab.go paces that
+//	feeds.go    misleading the honest seats' feeds
+//	windows.go  keeping the gang's windows wide, and having honest ones narrowed
+//	copies.go   filling the honest seats' links with copies, and giving theirs late
 //	log.go      leading badly, and burdening the log
+//	depose.go   making an honest leader look late
 //	dally.go    leading as slowly as the rules allow
 //	steal.go    reading claims before their time, and entering races
 //	draws.go    keeping honest claims out of a draw, and running up sponsors' bills

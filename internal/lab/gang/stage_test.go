@@ -37,6 +37,7 @@ type play struct {
 	liars      []int // If there are none, the mob attacks alone.
 	behaviours []string
 	teach      func(*Member)         // may add a trick
+	convicts   bool                  // the gang leaves evidence on purpose
 	amend      func(*inproc.Options) // may change the cluster
 }
 
@@ -172,6 +173,8 @@ func (w witness) Recv() (wire.Message, error) {
 	s := w.stage
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	_, isNewView := m.(*wire.NewView)
+	s.see("new view", isNewView)
 	if strings.HasPrefix(w.Remote().Addr.String(), "127.0.1.") {
 		s.noteMob(m)
 	} else if seat, _ := s.members[0].roster().Seat(w.Remote().Key); slices.Contains(s.liars, seat) {
@@ -250,7 +253,7 @@ func (s *stage) noteSaid(h *cert.Header, entries ...cert.Entry) {
 	for _, e := range entries {
 		u := utterance{h.Seat, h.Epoch, e}
 		u.Digest = record.Digest{}
-		if before, ok := s.said[u]; ok && before != e.Digest {
+		if before, ok := s.said[u]; ok && before != e.Digest && !s.convicts {
 			s.t.Errorf("evidence: seat %d has signed %v number %d twice", h.Seat, e.Kind, e.Number)
 		}
 		s.said[u] = e.Digest
