@@ -15,7 +15,8 @@ func After(name string, prev *Record, format Format) Content {
 		next.Extensions = slices.Clone(prev.Extensions)
 	}
 	if next.Format == Format2 {
-		next.Request, next.Tenure, next.Freed = NewRequestID(), prev.HeldUnder(), prev.lastFreed()
+		next.SetNewRequest(NewRequestID())
+		next.Tenure, next.Freed = prev.HeldUnder(), prev.lastFreed()
 		if prev.Released() {
 			next.Since = prev.ReleasedIn + 1
 		}

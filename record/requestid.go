@@ -15,6 +15,13 @@ func NewRequestID() (id RequestID) {
 	return id
 }
 
+// SetNewRequest gives a draft an id that no earlier version of its name has, such as a random one. An id that is only
+// assigned to Request may be a repetition's, so a client first searches the name's history for that.
+func (t *Content) SetNewRequest(id RequestID) { t.Request, t.newRequest = id, id }
+
+// HasNewRequest reports whether a draft's id comes from After or SetNewRequest.
+func (t *Content) HasNewRequest() bool { return t.Request == t.newRequest }
+
 // IsZero reports whether there is no id.
 func (id RequestID) IsZero() bool { return id == RequestID{} }
 

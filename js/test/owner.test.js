@@ -9,7 +9,7 @@ import { base64 } from '@scure/base';
 
 import { ClaimedBeforeError, Client, LostError, newKeyFile, NoAllowanceError, NotOpenError, readKeyFile, RefusedError, ReleasedError, soleOwner, UnknownError } from '../owner/index.js';
 import { seatMirrors } from '../owner/seats.js';
-import { signRecord } from '../owner/sign.js';
+import { requestID, signRecord } from '../owner/sign.js';
 import { concat, decode, encodeBytes, encodeInt, hex, tagged, unhex, utf8, ZERO } from '../src/codec.js';
 import { parseRecord } from '../src/index.js';
 import * as layout from '../src/layout.js';
@@ -659,3 +659,29 @@ for (const [how, optionsOf, isSaved] of [
     assert.deepEqual([ended.record.digest, ended.newest?.digest], isSaved ? [signed[0].digest, newest.digest] : [newest.digest, undefined]);
   });
 }
+
+test('a write whose word is in the history is not made again, whichever of the owner’s keys signs', async (t) => {
+  const [other, buyer] = operators;
+  const [ours, sold] = [{ threshold: 1, keys: [owner.publicKey, other.publicKey] }, soleOwner(buyer.publicKey)];
+  const history = [];
+  async function write(holder, key, word, text = '') {
+    const wanted = { name: 'coveted.ark', format: 2, owner: holder, data: utf8(text), request: word && requestID(word) };
+    history.push(await signRecord(ZERO, wanted, history.at(-1) ?? null, [key]));
+    return history.at(-1);
+  }
+  await write(ours, owner);
+  const [edit, sale] = [await write(ours, owner, 'edit', '; a'), await write(sold, owner, 'sale')];
+  await write(sold, buyer, 'buyer’s');
+  const back = await write(ours, buyer);
+  const { client, calls, finish } = simulate(t, ({ body }) => proof({ bytes: base64.decode(body.record) }), { history });
+  client.verifier.roster.rules = { revision: 3 };
+  for (const key of [owner, other]) {
+    const outcomes = [await finish(client.set(back, utf8('; a'), [key], { request: 'edit' })), await finish(client.transfer(back, sold, [key], { request: 'sale' }))];
+    assert.deepEqual(outcomes.map(({ record, earlier }) => [record.digest, earlier]), [[edit.digest, true], [sale.digest, true]]);
+  }
+  for (const request of ['edit', 'buyer’s']) assert.ok((await finish(client.set(back, utf8('; b'), [owner], { request }))) instanceof LostError);
+  assert.equal(calls.length, 0);
+  assert.equal((await finish(client.set(back, utf8('; b'), [owner], { request: 'new' }))).record.version, back.version + 1);
+  history.length = 1;
+  assert.ok((await finish(client.set(back, utf8('; b'), [owner], { request: 'unread' }))) instanceof UnknownError);
+});

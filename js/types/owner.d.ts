@@ -10,10 +10,12 @@ export interface Key {
 
 export interface Saved {
   record: NameRecord;
-  /** The text of a file for `ark verify`, or null if the name is over 256 versions further on. */
+  /** The text of a file for `ark verify`, or null if the name is over 256 versions further on, or the outcome is `earlier`. */
   certificate: string | null;
   /** The record makes the very change that was asked for, but is another call's. */
   duplicate: boolean;
+  /** An earlier call with the same `request` has saved the record, and this one has written nothing. */
+  earlier?: boolean;
 }
 
 /** What gateways serve for a name. */
@@ -38,8 +40,10 @@ export interface WriteOptions {
   progress?(event: { stage: string }): void;
   /** Once it aborts, the record is not sent again, and a write that has no outcome yet ends in an UnknownError. */
   signal?: AbortSignal;
-  /** A word for this request. A call is saved exactly if its version has the id of that word, whichever call or program has sent it. */
+  /** A word for this request. A call is saved exactly if the name's history has the id of that word, whichever call or program has sent it. */
   request?: string;
+  /** Says that the word was never used for an earlier version of the name, which spares a search of its history. */
+  isNewRequest?: boolean;
 }
 
 export interface ClaimOptions extends WriteOptions {

@@ -55,6 +55,13 @@ func (cl *claim) followRelease(ctx context.Context, released uint64) (*Outcome, 
 	case now.Record.SameAsked(&cl.wanted):
 		return &Outcome{Certified: now.Certified(), Unchanged: !slices.ContainsFunc(cl.signed, now.Record.SameRequest)}, nil
 	case now.Record.Version > released || !now.Record.Released():
+		// The newest version alone cannot show that a record of this call has lost: a co-owner may have written after it.
+		overtaken, err := cl.savedBefore(ctx, now.Certified())
+		if err != nil {
+			return nil, fault.Undetermined("the name has moved on, and whether this claim had it first could not be read", err)
+		} else if overtaken != nil {
+			return &Outcome{Certified: overtaken}, nil
+		}
 		return nil, &fault.LostError{Certified: now.Certified(), Loser: cl.rivalOf(now.Record)}
 	}
 	signed, err := cl.signAfter(ctx, now.Record)

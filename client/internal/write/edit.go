@@ -21,6 +21,9 @@ func (wr *Writer) SignAndSave(
 	if from == nil {
 		return wr.claimAny(ctx, next, keys)
 	}
+	if earlier, err := wr.earlierRun(ctx, from, &next, keys); earlier != nil || err != nil {
+		return earlier, err
+	}
 	signed, err := wr.sign(ctx, next, from, keys)
 	if err != nil {
 		return nil, err

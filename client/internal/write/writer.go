@@ -42,6 +42,7 @@ type Outcome struct {
 	Certified *cert.Certified
 	Unchanged bool
 	Duplicate bool
+	Earlier   bool
 }
 
 // With returns a Writer for calls that have client.Options.
