@@ -75,7 +75,7 @@ To try it, run "ark dev", and then "ark keygen" and "ark claim example" beside i
 		owning.PinCommand(), owning.AppointCommand(), owning.DismissCommand(),
 		reading.ListCommand(), reading.WatchCommand(), owning.RequestCommand(), owning.TransferCommand(), owning.ReleaseCommand(), serving.PageCommand())
 	add("Own many names:", bulk.Command(h))
-	add("Keys:", owning.KeygenCommand(), h.RegisterSponsor(owning.ProtectCommand()), owning.LabelCommand(),
+	add("Keys:", owning.KeygenCommand(), h.RegisterSponsor(owning.ProtectCommand()), shell.TakesEmpty(owning.LabelCommand()),
 		owning.PubkeyCommand(), owning.PassphraseCommand(), owning.SignCommand(), h.RegisterSponsor(owning.SubmitCommand()))
 	add("Read and check:", reading.LookupCommand(), bulk.AvailableCommand(h), reading.HistoryCommand(), reading.ProveCommand(), reading.VerifyCommand(), reading.RenewCommand(),
 		reading.StatusCommand(), reading.EvidenceCommand(), reading.AuditCommand(), serving.ZoneCommand())

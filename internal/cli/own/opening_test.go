@@ -41,7 +41,11 @@ func TestClaimsGoOnUntilEverySeatHasRunOut(t *testing.T) {
 	u.Want(exit.OK, "set", "shop", "; updates are free")
 }
 
-func TestALoserCanCheckTheDrawLater(t *testing.T) {
+func TestALoserCanCheckTheDrawLater(t *testing.T) { checkDraw(t, false) }
+
+func TestALoserCanCheckTheDrawForAReleasedName(t *testing.T) { checkDraw(t, true) }
+
+func checkDraw(t *testing.T, isReleased bool) {
 	u := clitest.NewUserAtOpening(t, roster.Opening{DrawUntil: year2100, DrawCheckpoints: 3, ClaimsPerDay: 100, ClaimsBurst: 100})
 	u.Want(exit.OK, "keygen", u.File("rival.key"))
 	told := regexp.MustCompile(`(Under the lot .*)\n.*could not have won.*\n.*ark verify --draw (.*)`)
@@ -49,6 +53,11 @@ func TestALoserCanCheckTheDrawLater(t *testing.T) {
 	for race := 0; found == nil; race++ { // The end of a window may come between the two claims.
 		if race == 10 {
 			t.Fatal("no loser is shown a lot")
+		}
+		if isReleased {
+			u.Want(exit.OK, "claim", fmt.Sprint("prize", race))
+			u.Want(exit.OK, "release", fmt.Sprint("prize", race), "--yes")
+			u.Want(exit.OK, "claim", fmt.Sprint("other", race)) // A draw later, claims need not name the release.
 		}
 		var claims sync.WaitGroup
 		var outputs [2]string

@@ -66,6 +66,10 @@ func (a *App) addRecords(name string, data []byte, lines []string) ([]byte, erro
 // run twice.
 func (a *App) removeRecords(name string, data []byte, patterns []string) ([]byte, error) {
 	for _, pattern := range patterns {
+		// A variable that is not set leaves only a space inside the quotes, and the rest would match more than was meant.
+		if strings.Trim(pattern, " \t") != pattern {
+			return nil, fmt.Errorf("%q begins or ends with a space, as when a script has not set a variable", pattern)
+		}
 		if words := strings.Fields(pattern); len(words) > 2 && compose.BeginsWithHost(words[1:]) {
 			return nil, fmt.Errorf("%q has two hosts. Put each record in quotes", pattern)
 		}

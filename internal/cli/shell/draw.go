@@ -22,7 +22,12 @@ type DrawView struct {
 // ViewDraw returns nil unless a claim, which may be nil, is a rival of a certified record whose certificate states a lot.
 func ViewDraw(winner *cert.Certified, loser *record.Record) *DrawView {
 	lot, stated := winner.Certificate.Lot()
-	if !stated || loser == nil || len(winner.Later) > 0 || loser.Slot() != winner.Record.Slot() || loser.Digest() == winner.Record.Digest() {
+	if !stated || loser == nil || len(winner.Later) > 0 {
+		return nil
+	}
+	// The winner of a released name has been placed after the release, and its rivals are still version 1.
+	isRival := loser.Name == winner.Record.Name && loser.SameSlot(&winner.Record.Content)
+	if !isRival || loser.AsSigned().Digest() == winner.Record.AsSigned().Digest() {
 		return nil
 	}
 	won, lost := lot.Rank(winner.Record), lot.Rank(loser)

@@ -59,11 +59,15 @@ func (sh *Shell) Run(root *cobra.Command, args []string) exit.Code {
 }
 
 // MarkBeginnings wraps each command so that Run can tell cobra's complaints about the command line from the command's
-// own errors. The wrapper also makes a command fail if its result could not be printed.
+// own errors. The wrapper also refuses empty arguments, and makes a command fail if its result could not be printed.
 func (sh *Shell) MarkBeginnings(cmd *cobra.Command) {
+	watchForEmpty(cmd)
 	if run := cmd.RunE; run != nil {
 		cmd.RunE = func(cmd *cobra.Command, args []string) error {
 			sh.began = true
+			if err := refuseEmpty(cmd, args); err != nil {
+				return err
+			}
 			if cmd.Annotations[serverNote] != "" {
 				sh.becomeServer()
 			}
