@@ -47,12 +47,16 @@ type Change struct {
 	// Before revision 3 of the rules records have no id, so a repetition is recognised only while the request's Entry
 	// lasts.
 	Request string
+	// Shared says that callers with another Store may give the same Request. They can know of this run only by its id.
+	// So a change with no From then makes a version even if the name is already as it asks: see also IdleError.
+	Shared bool
+	// MayLackID says that a run of a Shared request may have been made before revision 3, and so have left no id.
+	MayLackID bool
 	// New says that Request has just been drawn at random, so that there is no need to search the name's history for
 	// its id.
 	New bool
 	// Retry says that an earlier run may have saved this claim, with no id by which to recognise it. The claim then
-	// does not take a released name, since it could undo a release made after that run. Make sets it if the Store has
-	// such a claim.
+	// does not take a released name, since it could undo a release made after that run.
 	Retry bool
 	// WasClaimed says that the name of a claim is known to have been claimed before. The name is then read first, which
 	// gives nothing away and may save paying for a claim that cannot win.
@@ -93,8 +97,9 @@ type Change struct {
 	// should leave the record pending, and return when the record may be sent. An error stops the change.
 	Hold func(ctx context.Context, store func() error) error
 
-	id      record.RequestID
-	checked bool // Writer.Check has passed the change for Current
+	id       record.RequestID
+	isTraced bool // the history has a version that may be this request's
+	checked  bool // Writer.Check has passed the change for Current
 }
 
 // DigestCompared is how many bytes of a digest tell two records of one version apart, and few enough to be typed.
@@ -137,15 +142,22 @@ func (ch *Change) contentAfter(from *record.Record) (next record.Content, err er
 	return next, err
 }
 
-// keptBefore returns the caller's copy of the version before a record, if it has the right one.
-func (ch *Change) keptBefore(later *record.Record) *record.Record {
+// kept returns the caller's copy of a version, if it has the right one.
+func (ch *Change) kept(version uint64, digest record.Digest) *record.Record {
 	if ch.Kept == nil {
 		return nil
 	}
-	if r := ch.Kept(later.Version - 1); r != nil && r.Digest() == later.Prev {
+	if r := ch.Kept(version); r != nil && r.Digest() == digest {
 		return r
 	}
 	return nil
+}
+
+// needsTrace reports whether the change must make a version after r even if it has nothing to do. Otherwise a
+// repetition would find no sign of this run, and would undo whatever had been written in between. A version in format 1
+// that is as a MayLackID change asks is such a sign to other callers.
+func (ch *Change) needsTrace(r *record.Record) bool {
+	return ch.Shared && ch.From == 0 && !ch.isTraced && !(ch.MayLackID && r.Format == record.Format1)
 }
 
 // isNeedlessAt reports whether an edit, a transfer or a release would leave a version as it is. from may be nil.

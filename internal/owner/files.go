@@ -56,6 +56,18 @@ func (f Files) Pending() ([]string, error) {
 	return slices.Sorted(maps.Keys(found)), err
 }
 
+// Ended returns those of a name's entries that have an outcome. With an error it returns those that it has read.
+func (f Files) Ended(name string) (entries []*Entry, _ error) {
+	files, err := f.Files(name, "*.entry")
+	for _, file := range files {
+		e, unread := f.read(name, file)
+		if err = errors.Join(err, unread); e != nil {
+			entries = append(entries, e)
+		}
+	}
+	return entries, err
+}
+
 func (f Files) Signed(name string) (*Entry, error) { return f.read(name, pendingFile) }
 
 // Get needs no lock. An entry moves from the pending file to its own file, and Get reads them in that order, so it

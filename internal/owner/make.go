@@ -28,20 +28,12 @@ func (t *Turn) Make(ctx context.Context, ch Change) (*Result, error) {
 			ch.Current, ch.checked = nil, false
 		}
 		t.entry = Entry{Name: t.name, ID: ch.id, Worded: ch.Request != "", ReplacesData: ch.ReplacesData}
-		mayRedo := ch.Redo && ch.From == 0 && redos < maxRedos
-		untold, err := t.findUntold(&ch)
-		if err != nil {
-			return nil, &UnknownError{Name: t.name, Version: 1, Earlier: true, Cause: err}
-		}
-		ch.Retry = ch.Retry || untold != nil
 		result, err := t.resolve(ctx, ch)
 		if err != nil {
 			return nil, err
 		}
-		if untold != nil && result.Status != Lost {
-			_ = t.store.Delete(t.name, untold.ID) // A failure is harmless: a later claim would then just have to name the release in From.
-		}
-		if t.unreported = (&outcome{entry: t.entry, result: result}); result.Status != Lost || !mayRedo {
+		t.unreported = &outcome{entry: t.entry, result: result}
+		if mayRedo := ch.Redo && ch.From == 0; redos >= maxRedos || !result.isTraceless && (result.Status != Lost || !mayRedo) {
 			return result, nil
 		}
 		t.w.notify(Redoing, t.name, result.Certified.Record.Version)
@@ -67,33 +59,25 @@ func (t *Turn) resolve(ctx context.Context, ch Change) (*Result, error) {
 	if err != nil || ch.Verb != Claim || ch.From != 0 || result.Status == Saved {
 		return result, err
 	}
-	shown := result.Certified.Record
-	if !ch.mayRepeat() && (shown.Held() || ch.Retry) {
-		return result, nil
-	}
-	if ch.mayRepeat() {
-		if own, err := t.searchBehind(ctx, &ch, result); own != nil || err != nil {
-			return own, err
-		}
-	}
-	ch.From, ch.FromDigest = shown.Version, shown.Digest() // The name was released after the claim's Since, so claim it again from that release.
-	return t.signAndSend(ctx, &ch, shown)
+	return t.pursueClaim(ctx, ch, result)
 }
 
-// searchBehind is for a claim that has not won, but that an earlier run may have saved. It searches the name's history
-// for the claim's id, and returns the outcome. It returns nil if the claim is new and the name has been released, so
-// that the caller can claim it.
-func (t *Turn) searchBehind(ctx context.Context, ch *Change, result *Result) (*Result, error) {
-	// The search comes only after the claim was sent. Before that, a lookup would have revealed a free name that
-	// somebody wants.
-	reading, cancel := t.w.limit(ctx)
-	defer cancel()
+// pursueClaim goes on with a claim whose record has not won. The history is searched only now, since before the claim
+// was sent a lookup would have revealed a free name that somebody wants.
+func (t *Turn) pursueClaim(ctx context.Context, ch Change, result *Result) (*Result, error) {
 	shown := result.Certified.Record
-	own, err := t.search(reading, ch, shown)
-	if _, tooLong := errors.AsType[*RepeatError](err); tooLong || own == nil && err == nil && shown.Held() {
-		return result, nil
+	if own, err := t.hasRun(ctx, &ch, shown); own != nil || err != nil {
+		return own, err
 	}
-	return own, err
+	switch {
+	case result.Status == Unchanged && ch.needsTrace(shown):
+		ch.Verb = Set
+	case shown.Held() || ch.Retry:
+		return result, nil
+	default: // The name was released after the claim's Since, so claim it again from that release.
+		ch.From, ch.FromDigest = shown.Version, shown.Digest()
+	}
+	return t.signAndSend(ctx, &ch, shown)
 }
 
 // Draft returns what Make would sign, and the version that it follows, for keys that are kept elsewhere. A claim is drafted as
@@ -120,20 +104,29 @@ func (t *Turn) Draft(ctx context.Context, ch Change, released bool) (next record
 	}
 	pinning, cancel := t.w.limit(ctx) // The time limit starts afresh, since the user may have spent long in an editor.
 	defer cancel()
-	err = t.complete(pinning, &next, from)
+	if from == nil && t.format() == record.Format2 {
+		// A draft can be made with no network. It then has no Since, and takes only a name that has never been claimed.
+		brief, cancel := context.WithTimeout(pinning, draftPatience)
+		defer cancel()
+		next.Since, _ = t.w.Registry.Since(brief, t.name)
+	}
+	err = t.complete(pinning, &ch, &next, from)
 	return next, from, err
 }
 
-// complete fills in a draft's format, its random id, its tenure and the pins of its references.
-func (t *Turn) complete(ctx context.Context, next *record.Content, from *record.Record) error {
-	blank := record.After(t.name, from, t.w.Registry.Verifier().Roster().Rules.RecordFormat())
-	next.Format, next.Request, next.Tenure = blank.Format, blank.Request, blank.Tenure
-	next.Since, next.Freed = blank.Since, blank.Freed
-	if from == nil && next.Format == record.Format2 {
-		// A draft can be made with no network. It then has no Since, and takes only a name that has never been claimed.
-		brief, cancel := context.WithTimeout(ctx, draftPatience)
-		defer cancel()
-		next.Since, _ = t.w.Registry.Since(brief, t.name)
+func (t *Turn) format() record.Format { return t.w.Registry.Verifier().Roster().Rules.RecordFormat() }
+
+// complete fills in a draft's format, its random id, its tenure and the pins of its references. It fails wherever the
+// signing of that draft would.
+func (t *Turn) complete(ctx context.Context, ch *Change, next *record.Content, from *record.Record) error {
+	blank := record.After(t.name, from, t.format())
+	next.Format, next.Request, next.Tenure, next.Freed = blank.Format, blank.Request, blank.Tenure, blank.Freed
+	if from != nil {
+		next.Since = blank.Since
+	}
+	isOwn := func(lost *record.Record) bool { return ch.asRequest().Made(from, lost) }
+	if err := t.spareLost(ctx, next.Version, isOwn); err != nil {
+		return err
 	}
 	return zonetext.Pin(next, from, func(name string) (*record.Record, error) {
 		found, err := t.w.Lookup(ctx, name)
@@ -145,26 +138,43 @@ func (t *Turn) complete(ctx context.Context, next *record.Content, from *record.
 }
 
 // Check returns the error with which Make would refuse a change, and signs nothing. It is for a caller that has many
-// changes, and has looked all their names up at once. The change must not be a claim. current is nil for a name that
-// was never claimed.
+// changes, and has looked all their names up at once. current is nil for a name that was never claimed, and for a
+// claim, whose name is not read.
 //
 // Make does not read the name again for a change that has passed Check. It signs the version after current, so the
 // change is Lost if another writer has come between.
 func (w *Writer) Check(ctx context.Context, ch *Change, current *record.Record) error {
-	ctx, cancel := w.limit(ctx)
-	defer cancel()
 	ch.identify()
 	reader := &Turn{w: w, name: ch.Name, store: noStore{}}
-	switch made, err := reader.examine(ctx, ch, current); {
+	if ch.Verb == Claim {
+		return reader.rehearse(ctx, ch, nil)
+	}
+	made, err := reader.examine(ctx, ch, current)
+	switch isIdle := ch.isNeedlessAt(current); {
 	case made != nil || err != nil:
 		return err
-	case current.Free() && !ch.isNeedlessAt(current):
+	case current.Free() && !isIdle:
 		return &client.RefusedError{Reason: client.ErrNotClaimed}
-	case !ch.canSignFor(current.Owner) && (ch.Verb == Set || !ch.isNeedlessAt(current)):
+	case !ch.canSignFor(current.Owner) && (ch.Verb == Set || !isIdle):
 		return &NotOwnerError{ch.Name, current.Owner}
+	case !isIdle || ch.needsTrace(current):
+		if err := reader.rehearse(ctx, ch, current); err != nil {
+			return err
+		}
 	}
 	ch.Current, ch.checked = &client.Result{Name: ch.Name, Record: current}, true
 	return nil
+}
+
+// rehearse builds the record that a change would sign, and returns what is wrong with it.
+func (t *Turn) rehearse(ctx context.Context, ch *Change, from *record.Record) error {
+	next, err := ch.contentAfter(from)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := t.w.limit(ctx)
+	defer cancel()
+	return t.complete(ctx, ch, &next, from)
 }
 
 // attempt makes a change to the newest version, once.
@@ -182,14 +192,15 @@ func (t *Turn) attempt(ctx context.Context, ch Change) (*Result, error) {
 		}
 	}
 	if !ch.checked {
-		if made, err := t.examine(reading, &ch, from); made != nil || err != nil {
+		if made, err := t.examine(ctx, &ch, from); made != nil || err != nil {
 			return made, err
 		}
 	}
 	switch {
 	case ch.Verb == Claim && from.Held():
 		return &Result{Status: Lost, Certified: current.Certified()}, nil
-	case !ch.isNeedlessAt(from) || !t.hasSay(&ch, from): // If the keys have no say over the name, go on, so that the change is refused for its signature.
+	// If the keys have no say over the name, go on, so that the change is refused for its signature.
+	case !ch.isNeedlessAt(from) || ch.needsTrace(from) || !t.hasSay(&ch, from):
 		return t.signAndSend(ctx, &ch, from)
 	case ch.checked: // The result needs a certificate, and Check was given none, so read the name.
 		ch.Current, ch.checked = nil, false
@@ -210,24 +221,22 @@ func (t *Turn) hasSay(ch *Change, r *record.Record) bool {
 
 // examine decides whether a change may follow the newest version, and completes its data. It returns a Result only if
 // the change has been made already.
-func (t *Turn) examine(ctx context.Context, ch *Change, from *record.Record) (made *Result, err error) {
-	switch {
-	case from == nil:
-	case ch.mayRepeat() && from.Format != record.Format1:
-		if made, err = t.search(ctx, ch, from); made != nil {
-			return made, nil
-		}
-	case ch.From == 0:
-		err = t.refuseRepeat(ctx, ch, from)
-	case ch.From < from.Version:
-		return t.findSuccessor(ctx, *ch, from)
-	case !ch.isFrom(from):
-		err = &StaleError{ch.From, from}
+func (t *Turn) examine(ctx context.Context, ch *Change, from *record.Record) (*Result, error) {
+	if from == nil {
+		return nil, nil
 	}
-	if err != nil {
+	if made, err := t.hasRun(ctx, ch, from); made != nil || err != nil {
+		return made, err
+	} else if ch.From != 0 && !ch.isFrom(from) {
+		return nil, &StaleError{ch.From, from}
+	}
+	canSign := ch.canSignFor(from.Owner)
+	if err := ch.prepare(from, canSign); err != nil {
 		return nil, err
+	} else if !canSign && ch.Verb != Set && ch.isNeedlessAt(from) && ch.needsTrace(from) {
+		return nil, &IdleError{t.name, from.Version}
 	}
-	return nil, ch.prepare(from, from != nil && ch.canSignFor(from.Owner))
+	return nil, nil
 }
 
 // newest looks up the version that a change is made from. The result has no record for a name that was never claimed.
@@ -308,13 +317,16 @@ func (t *Turn) signAndSend(ctx context.Context, ch *Change, from *record.Record)
 	version, hasSigned := next.Version, false
 	store := func(signed *record.Record) error {
 		version, hasSigned = signed.Version, true
+		if err := t.SpareLost(ctx, signed); err != nil {
+			return err
+		}
 		if ch.Hold != nil {
 			return ch.Hold(ctx, func() error { return t.remember(signed) })
 		}
 		return t.remember(signed)
 	}
 	registry := t.w.Registry.With(client.Options{Repeated: ch.WasClaimed || t.settled != nil, BeforeSend: store})
-	next.Request = ch.id
+	next.SetNewRequest(ch.id) // The history has been searched for it, if there was a need.
 	result, err := resultOf(registry.SignAndSave(ctx, from, next, ch.Keys...))
 	if errors.Is(err, record.ErrBadSignature) && !hasSigned {
 		return nil, &NotOwnerError{ch.Name, next.Signer(from)}
@@ -323,10 +335,14 @@ func (t *Turn) signAndSend(ctx context.Context, ch *Change, from *record.Record)
 	}
 	result.ReplacesData = ch.ReplacesData
 	switch won := result.Certified.Record; {
-	case result.Status == Saved:
-	case t.isOwn(ch, won): // Another run of this request has won, with other keys or differently revised data.
-		result.Status = Saved
+	case result.Status == Saved: // A claim is sent without a search, and an earlier run has signed the very same record.
+		result.Earlier = ch.WasClaimed && !t.restores && ch.kept(won.Version, won.Digest()) != nil
+	// Another run of this request has won, with other keys or differently revised data. The winner of a claim may be of
+	// any age, and is left to pursueClaim.
+	case from != nil && won.Prev == from.Digest() && ch.asRequest().Made(from, won):
+		result.Status, result.Earlier = Saved, true
 	case result.Status != Lost:
+		result.isTraceless = from != nil && ch.needsTrace(won)
 		return t.attribute(ch, result)
 	}
 	return result, nil

@@ -11,7 +11,8 @@
 //     to the name first settles that record, which means finding out its outcome, so that it cannot take effect later.
 //     See State.
 //   - A new request that would do harm if it were made twice needs Change.From, unless the name's history shows that
-//     nobody has made that change.
+//     nobody has made that change. Package rerun decides that, and whether a word's request has been saved.
+//   - No record takes the version of a write that a rescue has lost, while the caller holds that write's certificate.
 package owner
 
 import (
@@ -49,6 +50,9 @@ type Writer struct {
 	// Claimed reports whether a name has ever been claimed, without telling any server the name. If it is nil, a change to a free name
 	// begins with a lookup, from which a server can guess the name and claim it first.
 	Claimed func(ctx context.Context, name string) (bool, error)
+	// BeforeRescue returns, in order, the records of a name from some version on whose certificates the caller holds
+	// from before the last rescue. If it is nil, a new record may take the version of a write that the rescue has lost.
+	BeforeRescue func(name string, from uint64) ([]*record.Record, error)
 	// Limit bounds each wait for the registry. It is applied afresh after Change.Revise and Change.Approve, which may wait for a person.
 	// A claim that waits for a draw has the length of its window on top.
 	Limit func(context.Context) (context.Context, context.CancelFunc)
@@ -93,6 +97,7 @@ type Turn struct {
 
 	entry      Entry    // of the request that is being made
 	unreported *outcome // the last outcome, until Reported is called
+	restores   bool     // the request's record is one that a rescue has lost
 	settled    *outcome // of the earlier Signed entry that this Turn has settled, if any. Lookups from before that are out of date.
 }
 

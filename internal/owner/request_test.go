@@ -181,7 +181,7 @@ func TestAClaimWithANewWordTakesBackAReleasedNameOnce(t *testing.T) {
 	want(t, owner.Saved, 3)(w.Do(t.Context(), ch))
 }
 
-func TestAWordIsNotTakenForNewWhereTheHistoryIsTooLongToSearch(t *testing.T) {
+func TestAWordIsKnownOrNewHoweverLongTheHistoryIs(t *testing.T) {
 	c := start(t)
 	w, ch := &owner.Writer{Registry: c}, appending("a.ark", "; once")
 	must(w.Do(t.Context(), claimOf(ch.Name)))
@@ -190,11 +190,11 @@ func TestAWordIsNotTakenForNewWhereTheHistoryIsTooLongToSearch(t *testing.T) {
 	for i := range 258 {
 		newest = must(c.Set(t.Context(), newest, fmt.Append(nil, i), alice)).Certified.Record
 	}
-	if _, err := w.Do(t.Context(), ch); !errors.As(err, new(*owner.RepeatError)) {
-		t.Error(err)
-	}
+	want(t, owner.Saved, 2)(w.Do(t.Context(), ch))
 	ch.From = 1
 	want(t, owner.Saved, 2)(w.Do(t.Context(), ch))
+	ch.From, ch.Request = 0, "new"
+	want(t, owner.Saved, 261)(w.Do(t.Context(), ch))
 }
 
 func TestARecordThatWasSignedForAWordIsToldSavedOnlyToThatWord(t *testing.T) {

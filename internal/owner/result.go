@@ -36,8 +36,12 @@ type Result struct {
 	Overtaken bool
 	// Old is set if the record was signed before this request began, so that it may be far from the newest.
 	Old bool
+	// Earlier is set if this is the outcome of another run of the change's Request, so that this call has written nothing.
+	Earlier bool
 	// ReplacesData is Change.ReplacesData of the request that signed the record.
 	ReplacesData bool
+
+	isTraceless bool // another request for the very same change has come first, and this one has yet to leave its id
 }
 
 // resultOf makes a result of the client's outcome, or of its error if that has a certificate.
@@ -58,7 +62,7 @@ func resultOf(outcome *client.Outcome, err error) (*Result, error) {
 }
 
 // Besides the errors below, a write can end with a *client.RefusedError, or with an error of the caller's
-// own Revise or Approve. After any error but an *UnknownError, the request has changed nothing and never will.
+// own Revise or Approve. After any error but an *UnknownError, this call has changed nothing and never will.
 
 // An UnknownError means that the change may have been saved as some version of the name, or may yet be. It matches
 // client.ErrOutcomeUnknown. To find out, make the same Change with From set to the version before. That makes the
@@ -114,15 +118,24 @@ func (e *StaleError) Error() string {
 // caller that does want the change made again sets From to Current.
 type RepeatError struct {
 	Name    string
-	Made    uint64 // that request's version, or 0 if the history is too long to search for Change.Request
+	Made    uint64 // that request's version
 	Current uint64
 }
 
 func (e *RepeatError) Error() string {
-	if e.Made == 0 {
-		return fmt.Sprintf("%s has too many versions to search them for this request", e.Name)
-	}
 	return fmt.Sprintf("version %d of %s may be this very change, and the name is at version %d", e.Made, e.Name, e.Current)
+}
+
+// An IdleError means that the name is already as a Shared transfer or release asks, and that its keys can sign for the
+// name no longer. The request can then leave no id. If it were told that it had succeeded, a repetition would find no
+// sign of that, and would hand the name over after it had come back.
+type IdleError struct {
+	Name    string
+	Version uint64
+}
+
+func (e *IdleError) Error() string {
+	return fmt.Sprintf("another request has left %s as you ask, at version %d", e.Name, e.Version)
 }
 
 // A NotOwnerError means that the change's keys cannot sign it. It matches record.ErrBadSignature.

@@ -18,9 +18,7 @@ func (t *Turn) Reported() (err error) {
 	switch last := t.unreported; {
 	case last == nil:
 	case last.isEarlier && last.result.Status == Saved:
-		if err = t.noteUntold(last); err == nil {
-			err = t.store.Put(last.entry.ended(Decided, last.result))
-		}
+		err = t.store.Put(last.entry.ended(Decided, last.result))
 	default:
 		err = t.store.Delete(t.name, last.entry.ID)
 	}

@@ -22,9 +22,8 @@ import (
 // An App is one run of a command for many names.
 type App struct {
 	*home.Home
-	job      string
-	isNewJob bool       // its word has been drawn by this run
-	verb     owner.Verb // of a command that writes
+	job  own.Job
+	verb owner.Verb // of a command that writes
 }
 
 // A row is one row of the file, and what has become of it.
@@ -40,6 +39,10 @@ type row struct {
 	current *record.Record // once the name has been looked up
 	seen    home.Sighting  // before that lookup
 	inDoubt bool           // the name has had a signed record with no outcome
+
+	isEarlier  bool   // an earlier run has given the row its result
+	lostTo     uint64 // the winner's version, if that run has lost
+	isReopened bool   // the stored result is not the last word: see readEarlier
 
 	result  string // empty if the kind of err says it
 	version uint64

@@ -74,7 +74,7 @@ func TestOnlyAJobTiesRunsTogether(t *testing.T) {
 	wantText(t, run(u, exit.OK, "set", file, "--force", "--resume", job), "shop.ark,saved,2", "other.ark,saved,2")
 
 	u.Want(exit.OK, "set", "shop", "; later")
-	wantText(t, run(u, exit.OK, "set", file, "--force", "--resume", job), "shop.ark,saved,2", "other.ark,saved,2")
+	wantText(t, run(u, exit.OK, "set", file, "--force", "--resume", job), "shop.ark,superseded,2", "other.ark,saved,2")
 	u.WantVersion(u.Cluster.Client(), 3)
 	wantText(t, run(u, exit.OK, "set", file), "shop.ark,saved,4", "other.ark,unchanged,2")
 }
@@ -85,7 +85,7 @@ func TestARowThatAnotherCommandHasSettledIsNotRepeated(t *testing.T) {
 	set := command(u, "set", "name,data\nshop,; bulk\n", "--force", "--job", "j")
 	wantText(t, u.LeavePending(set...), "shop.ark,unknown,")
 	u.Want(exit.OK, "set", "shop", "; later")
-	wantText(t, u.Want(exit.OK, set...), "shop.ark,saved,2")
+	wantText(t, u.Want(exit.OK, set...), "shop.ark,superseded,2")
 	u.WantVersion(u.Cluster.Client(), 3)
 
 	u.LeavePending("set", "shop", "; single")

@@ -85,7 +85,7 @@ func (a *App) convertRow(store owner.Files, name, file string) error {
 	case older.Fingerprint == "":
 		err = e.ID.UnmarshalText([]byte(file[:min(len(file), len(e.ID.String()))]))
 	case a.isOlderFileOfJob(file):
-		e.ID = owner.RequestID(own.RequestOf(a.job, older.Fingerprint))
+		e.ID = owner.RequestID(own.RequestOf(a.job.Word, older.Fingerprint))
 	default:
 		return nil
 	}
@@ -103,6 +103,6 @@ func (a *App) convertRow(store owner.Files, name, file string) error {
 
 func (a *App) isOlderFileOfJob(file string) bool {
 	return slices.ContainsFunc([]owner.Verb{owner.Claim, owner.Set, owner.Transfer}, func(verb owner.Verb) bool {
-		return file == fmt.Sprintf("%.12x.row", sha256.Sum256([]byte(a.job+" "+string(verb))))
+		return file == fmt.Sprintf("%.12x.row", sha256.Sum256([]byte(a.job.Word+" "+string(verb))))
 	})
 }

@@ -1,25 +1,21 @@
 package bulk
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ark-registry/ark/cert"
-	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/internal/cli/home"
 	"github.com/ark-registry/ark/internal/cli/own"
 	"github.com/ark-registry/ark/internal/owner"
 	"github.com/ark-registry/ark/internal/store/files"
-	"github.com/ark-registry/ark/record"
 )
 
 // A job is the word that ties runs together. Each row is a request of its own. Its id comes from the job and from what
@@ -30,36 +26,41 @@ import (
 
 const jobFormat = "ark/job/2"
 
+// drawnMark ends the file of a job whose word was drawn at random, and so is used only with this home.
+const drawnMark = "\ndrawn\n"
+
 func (a *App) registerJob(cmd *cobra.Command) {
 	// --resume and --job make a run part of an earlier request. They are off by default because each run is otherwise a
 	// new one, which does what the file says to the names as they are. Give --resume after a kill, and --job in a
 	// script that retries. See journal/bulk.md.
-	cmd.Flags().StringVar(&a.job, "resume", "", "finish the `job` that an earlier run has named, and repeat none of its writes")
-	cmd.Flags().StringVar(&a.job, "job", "", "name the job with a `word` of your own, so that the same command resumes it")
+	cmd.Flags().StringVar(&a.job.Word, "resume", "", "finish the `job` that an earlier run has named, and repeat none of its writes")
+	cmd.Flags().StringVar(&a.job.Word, "job", "", "name the job with a `word` of your own, so that the same command resumes it")
 	cmd.MarkFlagsMutuallyExclusive("resume", "job")
 }
 
 func (a *App) jobPath(v *cert.Verifier) string {
-	return a.RegistryPath(v, "bulk", fmt.Sprintf("%.16x", sha256.Sum256([]byte(a.job))))
+	return a.RegistryPath(v, "bulk", fmt.Sprintf("%.16x", sha256.Sum256([]byte(a.job.Word))))
 }
 
 // chooseJob reports whether the job has been begun before.
 func (a *App) chooseJob(ctx context.Context, v *cert.Verifier, cmd *cobra.Command) (resumed bool, _ error) {
 	mustResume := cmd.Flags().Changed("resume")
-	if a.isNewJob = !mustResume && !cmd.Flags().Changed("job"); a.isNewJob {
-		a.job = strings.ToLower(rand.Text()[:13])
+	if a.job.IsNew = !mustResume && !cmd.Flags().Changed("job"); a.job.IsNew {
+		a.job.Word = strings.ToLower(rand.Text()[:13])
 	}
-	if err := own.CheckJob(a.job); err != nil {
+	if err := own.CheckJob(a.job.Word); err != nil {
 		return false, err
 	}
+	a.job.IsNamed = !a.job.IsNew
 	if word, _ := home.ReadNote(a.jobPath(v), olderJobFormat); word != "" {
 		return true, a.convertJob(ctx, v)
 	}
 	switch word, err := home.ReadNote(a.jobPath(v), jobFormat); {
 	case word != "" || err != nil:
+		a.job.IsNamed = !mustResume || !strings.HasSuffix(word, drawnMark)
 		return true, err
 	case mustResume:
-		return false, exit.Errorf(exit.Usage, "%s has no job %q. Give the word that the earlier run printed, with the same --home.", a.Dir, a.job)
+		return false, exit.Errorf(exit.Usage, "%s has no job %q. Give the word that the earlier run printed, with the same --home.", a.Dir, a.job.Word)
 	}
 	return false, nil
 }
@@ -69,12 +70,16 @@ func (a *App) beginJob(v *cert.Verifier) error {
 	if err := a.storeJob(v); err != nil {
 		return fmt.Errorf("nothing was written, since the job cannot be stored: %w", err)
 	}
-	a.say("If this run is cut short, run it again with --resume %s", a.job)
+	a.say("If this run is cut short, run it again with --resume %s", a.job.Word)
 	return nil
 }
 
 func (a *App) storeJob(v *cert.Verifier) error {
-	return files.Replace(a.jobPath(v), []byte(jobFormat+"\n"+a.job+"\n"), 0o644)
+	end := drawnMark
+	if a.job.IsNamed {
+		end = "\n"
+	}
+	return files.Replace(a.jobPath(v), []byte(jobFormat+"\n"+a.job.Word+end), 0o644)
 }
 
 // A rowNote is what a row's entry keeps beside its result.
@@ -82,6 +87,7 @@ type rowNote struct {
 	Exit    exit.Code `json:"exit,omitempty"`
 	Message string    `json:"message,omitempty"`
 	Rescue  uint64    `json:"rescue,omitempty"` // the last that was known
+	Job     string    `json:"job,omitempty"`
 }
 
 func (n rowNote) marshal() json.RawMessage {
@@ -108,7 +114,10 @@ func (j rowJournal) Note(result *owner.Result, failure error) json.RawMessage {
 	if result.Status != owner.Lost {
 		j.row.result, j.row.version = string(result.Status), result.Certified.Record.Version
 	}
-	note := rowNote{Rescue: j.v.LastRescue()}
+	if j.row.isEarlier = result.Earlier; result.Overtaken {
+		j.row.current = result.Certified.Later[len(result.Certified.Later)-1]
+	}
+	note := rowNote{Rescue: j.v.LastRescue(), Job: j.app.job.Word}
 	if failure != nil {
 		note.Exit, note.Message = exit.Of(failure), failure.Error()
 	}
@@ -123,7 +132,7 @@ type storedRow struct {
 
 // readEntry returns nil if the row's request has no entry.
 func (a *App) readEntry(v *cert.Verifier, r *row) (*storedRow, error) {
-	id := owner.RequestID(own.RequestOf(a.job, r.change.Fingerprint()))
+	id := owner.RequestID(own.RequestOf(a.job.Word, r.change.Fingerprint()))
 	entry, err := owner.Files{Store: a.Files(v)}.Get(r.name, id)
 	stored := &storedRow{Entry: entry}
 	if entry != nil && entry.State == owner.Reported {
@@ -137,80 +146,21 @@ func (a *App) readEntry(v *cert.Verifier, r *row) (*storedRow, error) {
 	return stored, nil
 }
 
-// finishes gives a row the result in its stored entry, and reports whether there is one. The entry may be nil.
+// finishes gives a row the result in its stored entry, and reports whether there is one. The entry may be nil. A result
+// from before a rescue does not count, since the rescue may have lost the write. Package owner then asks the registry.
 func (a *App) finishes(v *cert.Verifier, stored *storedRow, r *row) bool {
-	if stored == nil || stored.State != owner.Reported {
+	if stored == nil || stored.State != owner.Reported || stored.Rescue != v.LastRescue() || r.isReopened {
 		return false
 	}
-	if stored.Digest.IsZero() { // Release 691265f4 noted none, and the certificate of the version may be a rival's by now.
-		if kept, _ := a.KeptRecord(v, r.name, stored.Version); kept != nil && r.change.IsHeldBy(kept) {
-			stored.Digest = kept.Digest()
-		}
-	}
-	if stored.give(r); stored.Rescue != v.LastRescue() && !a.isRenewed(v, r.name, stored.Version, stored.Digest) {
-		r.result, r.err = "", errRescued
-	}
-	// Warn if the name has changed since. A user who has changed a row back to what it was must not take its old result
-	// for the name's present state.
-	if r.err == nil && a.LastSeen(v, r.name).Version > stored.Version {
-		a.homeOf(r).Notef("the job has done this row before, and the name has changed since. " +
-			"To write it again, give a new job")
-	}
-	return true
-}
-
-var errRescued = exit.Errorf(exit.Retired, "the registry has been rescued since this row was done, "+
-	"and may have lost the write. \"ark renew\" finds out.")
-
-func (stored *storedRow) give(r *row) {
-	if r.result, r.version, r.err = "", 0, nil; stored.Status != owner.Lost {
+	if stored.Status != owner.Lost {
 		r.result, r.version = string(stored.Status), stored.Version
+	} else {
+		r.lostTo = stored.Version
 	}
-	if stored.Exit != exit.OK {
+	if r.isEarlier, r.err = true, nil; stored.Exit != exit.OK {
 		r.err = exit.Errorf(stored.Exit, "%s", stored.Message)
 	}
-}
-
-// isRenewed reports whether the home has a certificate of exactly this record that is valid today.
-func (a *App) isRenewed(v *cert.Verifier, name string, version uint64, digest record.Digest) bool {
-	file, _ := a.ReadCertificate(v, name, home.CertificateFile(version))
-	return slices.ContainsFunc(file.Certificates, func(c *cert.Certified) bool { return c.Record.Digest() == digest && v.Certified(c) == nil })
-}
-
-// confirmOld asks the registry whether rows that were done before a rescue are still saved. It is for names that have
-// been renewed at a later version, since "ark renew" leaves the certificate of an old version as it is.
-func (a *App) confirmOld(ctx context.Context, c *client.Client, rows []*row) {
-	v := c.Verifier()
-	old := slices.DeleteFunc(slices.Clone(rows), func(r *row) bool {
-		if r.err != errRescued || r.version == 0 {
-			return true
-		}
-		versions, _ := a.WrittenVersions(v, r.name)
-		if len(versions) == 0 {
-			return true
-		}
-		last, _ := a.KeptRecord(v, r.name, slices.Max(versions))
-		return last == nil || last.Version <= r.version || !a.isRenewed(v, r.name, last.Version, last.Digest())
-	})
-	a.each(ctx, v, "Confirmed", old, func(r *row) error {
-		stored, err := a.readEntry(v, r)
-		if err != nil || !a.finishes(v, stored, r) {
-			return cmp.Or(err, errRescued)
-		}
-		ctx, cancel := context.WithTimeout(ctx, a.Timeout)
-		defer cancel()
-		certified, err := c.Certificate(ctx, r.name, stored.Version)
-		if err != nil {
-			return exit.Errorf(exit.Unknown, "whether a rescue has kept this row's write cannot be read: %v", err)
-		} else if certified.Record.Digest() != stored.Digest {
-			return errRescued
-		}
-		stored.give(r)
-		return r.err
-	})
-	for _, r := range old {
-		r.inDoubt = isUnanswered(r.err)
-	}
+	return true
 }
 
 // withoutResult gives rows the results that other runs of the job have stored, and returns the rest.

@@ -31,20 +31,19 @@ func TestOneJobWithTwoFilesMakesEachChangeOnce(t *testing.T) {
 	u.LeavePending(set(u, "; a")...)
 	wantText(t, u.Want(exit.OK, set(u, "; b")...), "shop.ark,saved,3")
 	for _, home := range []*clitest.User{u, u, u.Elsewhere()} {
-		for i, data := range []string{"; a", "; b"} {
-			wantText(t, home.Want(exit.OK, set(home, data)...), fmt.Sprint("shop.ark,saved,", 2+i))
-		}
+		wantText(t, home.Want(exit.Duplicate, set(home, "; a")...), "shop.ark,superseded,2")
+		wantText(t, home.Want(exit.OK, set(home, "; b")...), "shop.ark,saved,3", "an earlier run")
 	}
-	wantText(t, u.Want(exit.OK, set(u, "; a")...), "has changed since")
 	u.WantVersion(u.Cluster.Client(), 3)
 }
 
 func TestAJobThatIsRunOnAnotherMachineRepeatsNoClaimOrTransfer(t *testing.T) {
 	u := clitest.NewUser(t)
 	u.Want(exit.OK, "keygen", u.File("bob.key"))
-	for _, home := range []*clitest.User{u, u.Elsewhere()} {
+	for result, home := range []*clitest.User{u, u.Elsewhere()} {
 		wantText(t, run(home, exit.OK, "claim", "shop\n", "--job", "j"), "shop.ark,saved,1")
-		wantText(t, run(home, exit.OK, "transfer", "shop\n", "--to", u.File("bob.pub"), "--yes", "--job", "j"), "shop.ark,saved,2")
+		wantText(t, run(home, exit.OK, "transfer", "shop\n", "--to", u.File("bob.pub"), "--yes", "--job", "j"),
+			[]string{"shop.ark,saved,2", "shop.ark,superseded,2"}[result])
 		u.Want(exit.OK, "transfer", "shop", "--to", u.File("owner.pub"), "--key", u.File("bob.key"), "--yes")
 	}
 	u.WantVersion(u.Cluster.Client(), 3)

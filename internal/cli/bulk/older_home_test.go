@@ -48,7 +48,7 @@ func TestAnOlderHomesUnfinishedJobAndPendingWritesAreSettled(t *testing.T) {
 	clitest.Must(0, store.Write("drafted.ark", "wanted", []byte("ark/wanted/1\n")))
 	store.Close()
 
-	wantText(t, run(u, exit.OK, "set", "name,data\ndone,; bulk\nshop,; bulk\n", "--resume", "j", "--force"), "done.ark,saved,2", "shop.ark,saved,2")
+	wantText(t, run(u, exit.OK, "set", "name,data\ndone,; bulk\nshop,; bulk\n", "--resume", "j", "--force"), "done.ark,superseded,2", "shop.ark,saved,2")
 	wantText(t, u.Want(exit.OK, "set", "untold", "; locked", "--from", "1"), "Saved: untold.ark version 2")
 	wantText(t, u.Want(exit.OK, "claim", "fresh"), "Saved: fresh.ark version 1")
 	wantText(t, u.Want(exit.OK, "list"), "drafted.ark", "fresh.ark", "shop.ark")
@@ -86,7 +86,7 @@ func TestNoRowOfAnOlderHomesJobIsWrittenAgain(t *testing.T) {
 		claimed := clitest.Must(c.Claim(ctx, name, record.Sole(key.Public()), nil, key)).Certified.Record
 		runOlder(runOlder(claimed, "j", "; a", "; a\n", test.killed == 1), test.job, test.cell, "; b\n", test.killed == 2)
 		for range 2 {
-			wantText(t, run(u, exit.OK, "set", "name,data\n"+name+",; a\n", "--job", "j", "--force"), "saved,2")
+			wantText(t, run(u, exit.OK, "set", "name,data\n"+name+",; a\n", "--job", "j", "--force"), "superseded,2")
 		}
 	}
 }
@@ -104,7 +104,7 @@ func TestAnOlderHomesJobSucceedsAgainOnceItsRowsAreRenewed(t *testing.T) {
 	u.Cluster.Rescue(0, 1, 2, 3)
 	dnstest.Eventually(t, "the certificates are renewed", func() bool { code, _ := u.Ark("renew"); return code == exit.OK })
 	wantText(t, run(u, exit.OK, "set", "name,data\nshop,; a\n", "--job", "kept"), "shop.ark,saved,2")
-	run(u, exit.Retired, "set", "name,data\nshop,; b\n", "--job", "rivalled")
+	wantText(t, run(u, exit.OK, "set", "name,data\nshop,; b\n", "--job", "rivalled"), "shop.ark,saved,3") // Version 2 is not its write.
 }
 
 // Release 95d457b7 has one file for a job, a command and a name. It has finished one row, and has only begun the other.
@@ -120,7 +120,7 @@ func TestARowThatTheLastReleaseHasFinishedIsNotWrittenAgain(t *testing.T) {
 		clitest.Must(0, h.Files(v).Write(name, fmt.Sprintf("%.12x.row", sha256.Sum256([]byte("j set"))), text))
 	}
 	for range 2 {
-		wantText(t, run(u, exit.OK, "set", "name,data\ndone,; a\nbegun,; a\n", "--resume", "j"), "done.ark,saved,2", "begun.ark,saved,4")
+		wantText(t, run(u, exit.OK, "set", "name,data\ndone,; a\nbegun,; a\n", "--resume", "j"), "done.ark,superseded,2", "begun.ark,saved,4")
 	}
 	if left := clitest.Must(h.Files(v).Scan("*.row")); len(left) > 0 {
 		t.Errorf("%v is not converted", left)

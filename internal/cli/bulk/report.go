@@ -40,7 +40,8 @@ type rowView struct {
 	Name    string            `json:"name"`
 	Result  string            `json:"result"`
 	Version uint64            `json:"version,omitempty"`
-	Record  *shell.RecordView `json:"record,omitempty"` // of a lookup
+	Earlier bool              `json:"earlier,omitempty"` // the result is that of an earlier run
+	Record  *shell.RecordView `json:"record,omitempty"`  // of a lookup
 	Message string            `json:"message,omitempty"`
 }
 
@@ -50,7 +51,7 @@ func (s *sheet) view(r *row) rowView {
 		messages = append(messages, fmt.Sprintf("This repeats row %d.", done.number))
 	}
 	view := rowView{Row: r.number, Name: cmp.Or(r.name, s.cell(r, nameColumn)), Result: done.result, Version: done.version, Record: done.found}
-	if done.err != nil {
+	if view.Earlier = done.isEarlier; done.err != nil {
 		view.Result, messages = cmp.Or(done.result, exit.Of(done.err).Kind()), append(messages, done.err.Error())
 	}
 	view.Message = shell.OneLine(strings.Join(append(messages, done.warnings()), " "))
@@ -94,7 +95,7 @@ func (a *App) report(s *sheet, withRecords bool) {
 		Job    string         `json:"job,omitempty"`
 		Counts map[string]int `json:"counts"`
 		Rows   []rowView      `json:"rows"`
-	}{a.job, counts, views}, func() {
+	}{a.job.Word, counts, views}, func() {
 		table := csv.NewWriter(a.Stdout)
 		table.Comma = s.separator
 		lines := make([][]string, len(views))

@@ -29,13 +29,12 @@ func TestAJobSucceedsAgainOnceItsRowsAreRenewedAfterARescue(t *testing.T) {
 	u.Cluster.Stop(0)
 	run(u, exit.OK, "claim", "blog\nshop\nmail\n", "--job", "j")
 	u.Rescued("shop")
-	run(u, exit.Retired, "claim", "blog\n", "--job", "j")
 	u.Elsewhere().Want(exit.OK, "claim", "mail", "; another version 1", "--key", u.File("owner.key"))
 	u.Want(exit.OK, "claim", "mail", "; another version 1") // The home now has a valid certificate of that number.
 	u.SubmitLost()
 	wantText(t, run(u, exit.OK, "claim", "blog\n", "--job", "j"), "blog.ark,saved,1")
-	run(u, exit.Retired, "claim", "shop\n", "--job", "j")
-	run(u, exit.Retired, "claim", "mail\n", "--job", "j")
+	run(u, exit.Lost, "claim", "shop\n", "--job", "j")
+	run(u, exit.Refused, "claim", "mail\n", "--job", "j")
 }
 
 func TestARowThatMayBeSavedIsNotCalledFailedWhenTheHomeFails(t *testing.T) {
@@ -73,5 +72,5 @@ func TestAJobDoesNotTakeARivalForItsRowThoughALaterVersionIsRenewed(t *testing.T
 	u.Rescued("other")
 	u.Elsewhere().Want(exit.OK, "claim", "shop", "; another version 1")
 	u.Want(exit.OK, "add", "shop", "www A 192.0.2.1")
-	run(u, exit.Retired, "claim", "shop\n", "--job", "j")
+	run(u, exit.Refused, "claim", "shop\n", "--job", "j")
 }

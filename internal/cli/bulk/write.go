@@ -31,11 +31,11 @@ func (a *App) write(cmd *cobra.Command, batch *own.Batch, path string, l layout)
 	if err := a.refuseFaults(s, nothingWritten); err != nil {
 		return err
 	}
-	return a.Connected(cmd.Context(), func(ctx context.Context, c *client.Client) error {
+	err = a.Connected(cmd.Context(), func(ctx context.Context, c *client.Client) error {
 		open, err := a.openRows(ctx, c, cmd, s.distinct())
 		if err == nil {
-			batch.Connect(c, a.job, a.isNewJob)
-			err = a.check(ctx, c, open, s.distinct())
+			batch.Connect(c, a.job)
+			err = a.check(ctx, c, open)
 		}
 		// A row may have failed its check only because another run of the job has just done it. So look for stored
 		// results again.
@@ -54,9 +54,11 @@ func (a *App) write(cmd *cobra.Command, batch *own.Batch, path string, l layout)
 				return err
 			}
 		}
+		a.markEarlier(c.Verifier(), s.distinct())
 		a.report(s, false)
 		return a.verdict(s.distinct())
 	})
+	return own.Unsure(slices.ContainsFunc(s.distinct(), a.mayBeSaved), err)
 }
 
 func (a *App) prepareChanges(s *sheet, batch *own.Batch) {
@@ -84,14 +86,17 @@ func (a *App) openRows(ctx context.Context, c *client.Client, cmd *cobra.Command
 	if err != nil {
 		return nil, err
 	}
-	a.confirmOld(ctx, c, rows)
-	a.say("Resuming job %s: %d of %s are done.", a.job, len(rows)-len(open), shell.Counted(len(rows), "name"))
+	reopened, err := a.readEarlier(ctx, c, rows)
+	if err != nil {
+		return nil, err
+	}
+	open = append(open, reopened...)
+	a.say("Resuming job %s: %d of %s are done.", a.job.Word, len(rows)-len(open), shell.Counted(len(rows), "name"))
 	return open, nil
 }
 
-// check leaves an error in each of rows that would be refused. It never looks up a name that is to be claimed. all has
-// those rows, and also the ones that are done.
-func (a *App) check(ctx context.Context, c *client.Client, rows, all []*row) error {
+// check leaves an error in each of rows that would be refused. It never looks up a name that is to be claimed.
+func (a *App) check(ctx context.Context, c *client.Client, rows []*row) error {
 	pending, err := owner.Files{Store: a.Files(c.Verifier())}.Pending()
 	if err != nil {
 		return err
@@ -115,7 +120,7 @@ func (a *App) check(ctx context.Context, c *client.Client, rows, all []*row) err
 		return r.change.Check(ctx, r.current)
 	})
 	if i := slices.IndexFunc(rows, func(r *row) bool { return isUnanswered(r.err) }); i >= 0 {
-		return exit.Errorf(unfinishedCode(all), "%s, since row %d cannot be checked: %v", nothingWritten, rows[i].number, rows[i].err)
+		return exit.Errorf(exit.Unavailable, "%s, since row %d cannot be checked: %v", nothingWritten, rows[i].number, rows[i].err)
 	}
 	return nil
 }
@@ -140,8 +145,8 @@ func (a *App) carryOut(ctx context.Context, c *client.Client, batch *own.Batch, 
 		return err
 	})
 	for _, r := range rows {
-		if isUnanswered(r.err) && r.inDoubt {
-			r.err = exit.Errorf(exit.Unknown, "a write to this name may be saved, or may be yet. To find out, run the command again with --resume %s", a.job)
+		if isUnanswered(r.err) && a.mayBeSaved(r) {
+			r.err = exit.Errorf(exit.Unknown, "a write to this name may be saved, or may be yet. To find out, run the command again with --resume %s", a.job.Word)
 		} else if r.err != nil && exit.Of(r.err) == exit.Error && r.inDoubt {
 			r.err = exit.Errorf(exit.Unknown, "a write to this name may be saved, or may be yet, and this run cannot finish it: %v", r.err)
 		}
@@ -149,18 +154,17 @@ func (a *App) carryOut(ctx context.Context, c *client.Client, batch *own.Batch, 
 	return nil
 }
 
-// unfinishedCode returns the exit code of a job that the registry has left unanswered. Unavailable promises that no run
-// of it has changed anything, so the code is Unknown if any row is saved or may be.
-func unfinishedCode(rows []*row) exit.Code {
-	if slices.ContainsFunc(rows, func(r *row) bool { return r.result == string(owner.Saved) || r.inDoubt }) {
-		return exit.Unknown
-	}
-	return exit.Unavailable
+// mayBeSaved reports whether any run, here or elsewhere, may have saved a row.
+func (a *App) mayBeSaved(r *row) bool {
+	return r.result == string(owner.Saved) || r.result == superseded || r.inDoubt || r.change.MayHaveRun(a.job)
 }
 
 // verdict returns the error of a run whose results have been reported.
 func (a *App) verdict(rows []*row) error {
-	unfinished, failed, code := 0, 0, unfinishedCode(rows)
+	unfinished, failed, code := 0, 0, exit.Unavailable
+	if slices.ContainsFunc(rows, a.mayBeSaved) { // Unavailable promises that no run of the job has changed anything.
+		code = exit.Unknown
+	}
 	for _, r := range rows {
 		if isUnanswered(r.err) || stopsAll(r.err) {
 			unfinished++
@@ -171,11 +175,11 @@ func (a *App) verdict(rows []*row) error {
 	stopped := slices.IndexFunc(rows, func(r *row) bool { return stopsAll(r.err) })
 	switch {
 	case stopped >= 0:
-		return fmt.Errorf("%w\nThe job is not finished for %d of %s. To go on with it, add --resume %s", rows[stopped].err, unfinished, shell.Counted(len(rows), "name"), a.job)
+		return fmt.Errorf("%w\nThe job is not finished for %d of %s. To go on with it, add --resume %s", rows[stopped].err, unfinished, shell.Counted(len(rows), "name"), a.job.Word)
 	case unfinished > 0:
-		return exit.Errorf(code, "the job is not finished for %d of %s.\nSee \"ark status\", and run the command again with --resume %s", unfinished, shell.Counted(len(rows), "name"), a.job)
+		return exit.Errorf(code, "the job is not finished for %d of %s.\nSee \"ark status\", and run the command again with --resume %s", unfinished, shell.Counted(len(rows), "name"), a.job.Word)
 	case a.Unprinted != nil:
-		return exit.Errorf(exit.Error, "%w\nMend that, and run the command again with --resume %s", a.Unprinted, a.job)
+		return exit.Errorf(exit.Error, "%w\nMend that, and run the command again with --resume %s", a.Unprinted, a.job.Word)
 	case failed > 0:
 		return exit.Errorf(lowestCode(rows), "%d of %s did not end as asked. The results say why.", failed, shell.Counted(len(rows), "name"))
 	}

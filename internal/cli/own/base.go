@@ -18,8 +18,8 @@ import (
 
 const baseHelp = `
 
-The new data replaces the version that "ark lookup" last showed, or that was last written, with this
---home. If the name has changed since, nothing is written, so that the other change is not lost.
+The new data replaces the version that "ark lookup" or "ark history" last showed, or that was last
+written, with this --home. If the name has changed since, nothing is written, so that change is not lost.
 Name the version yourself with --from, or replace whatever is there with --force.`
 
 // baseFlags say which version of a name a change was made from.
@@ -28,7 +28,7 @@ type baseFlags struct {
 	force         bool
 }
 
-// register gives --from to a command whose RunE is set.
+// register gives --from to a command.
 func (f *baseFlags) register(cmd *cobra.Command) {
 	// --from keeps a change from being made on top of a version that its author has not seen, even by a retry from
 	// another home. It is optional, because people would fill in a required version blindly, and "ark set" already
@@ -36,16 +36,6 @@ func (f *baseFlags) register(cmd *cobra.Command) {
 	// it, so give --from in scripts. See journal/cli.md.
 	cmd.Flags().Var((*versionFlag)(&f.Sighting), "from",
 		"write only if the name is still at this `version`, or token of \"ark lookup\"")
-	// With --from, the exit code describes all the runs that name that version. Unavailable would say that none of them
-	// has changed anything, which this run cannot know, so it becomes Unknown.
-	run := cmd.RunE
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		err := run(cmd, args)
-		if f.Version != 0 && !cmd.Flags().Changed("propose") && exit.Of(err) == exit.Unavailable {
-			return exit.Errorf(exit.Unknown, "outcome unknown: another run may have made this change, as version %d.\n(In this run, %v)", f.Version+1, err)
-		}
-		return err
-	}
 }
 
 type versionFlag home.Sighting
@@ -60,17 +50,17 @@ func (v *versionFlag) Set(text string) (err error) {
 }
 
 func (f *baseFlags) registerForce(cmd *cobra.Command) {
-	// --force lets "ark set" replace data that this home has not looked up. It is off by default because it can erase
+	// --force lets "ark set" or "ark revert" replace data that this home has not looked up. It is off by default because it can erase
 	// an edit that was made elsewhere. Give it when the new data is right whatever the name holds now. See
 	// journal/cli.md.
 	cmd.Flags().BoolVar(&f.force, "force", false, "replace the data even if it has not been seen here")
 	cmd.MarkFlagsMutuallyExclusive("from", "force")
 }
 
-// checkSeen fails if a set would replace data that has not been seen from this home. With --from, package owner checks
+// checkSeen fails if a change would replace data that has not been seen from this home. With --from, package owner checks
 // the version instead.
 func (w *writer) checkSeen(ch change, current *record.Record) error {
-	if f := w.flags.base; ch.Verb != set || ch.revise != nil || f.force || f.Version != 0 {
+	if f := w.flags.base; !ch.replacesAll() || f.force || f.Version != 0 {
 		return nil
 	}
 	switch seen := w.LastSeen(w.client.Verifier(), ch.Name); {

@@ -30,6 +30,7 @@ type change struct {
 	recognises func(from *record.Record, data []byte) bool // as in owner.Change
 	check      func(from *record.Record) error             // may object to replacing a version
 	showsData  bool                                        // revise shows the owner all of the data, in an editor
+	replaces   bool                                        // revise gives data that has nothing to do with the name's
 	redoable   bool                                        // as Redo in owner.Change
 	requested  bool                                        // the new owner has signed a request
 	unproven   bool                                        // nothing shows that the new owner can sign
@@ -37,6 +38,9 @@ type change struct {
 	checksServers bool  // run checkServers only just before a set is signed, so that a retry is first told its outcome
 	objection     error // the error of checkServers for a claim. It is reported unless that claim turns out to be saved already.
 }
+
+// replacesAll reports whether a change replaces all of the name's data, without showing it.
+func (ch *change) replacesAll() bool { return ch.Verb == set && (ch.revise == nil || ch.replaces) }
 
 // request turns a change into an owner.Change, adding what the flags and the home directory say.
 func (w *writer) request(ch change, keys []record.Signer) owner.Change {
@@ -47,14 +51,14 @@ func (w *writer) request(ch change, keys []record.Signer) owner.Change {
 	request := owner.Change{
 		Verb: ch.Verb, Name: ch.Name, Owner: ch.Owner, Data: ch.Data, Keys: keys, From: base.Version, FromDigest: base.Digest,
 		Redo: ch.redoable, Resembles: ch.resembles, Recognises: ch.recognises, Confirmed: handsOver && !w.flags.yes,
-		ReplacesData: ch.Verb == claim || ch.Verb == set && ch.revise == nil || ch.showsData,
+		ReplacesData: ch.Verb == claim || ch.replacesAll() || ch.showsData,
 		Approve: func(from *record.Record, next *record.Content) error {
 			if err := w.checkBase(base, from, keys); err != nil {
 				return err
 			}
 			return w.approve(ch, from, next)
 		},
-		Hold: w.hold,
+		Hold: w.hold, Kept: w.kept, Shared: w.flags.has("job"),
 	}
 	// A person would see in the editor that an earlier run has made the change. A script's editor may be sed, which
 	// would make it twice, so any change of the data counts as a possible repeat.

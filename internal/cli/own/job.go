@@ -1,6 +1,7 @@
 package own
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/sha256"
@@ -12,6 +13,7 @@ import (
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/internal/cli/home"
+	"github.com/ark-registry/ark/internal/owner"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -53,6 +55,38 @@ func (f *writeFlags) registerJob(cmd *cobra.Command) {
 
 func (f *writeFlags) has(flag string) bool {
 	return f.command != nil && f.command.Flags().Changed(flag)
+}
+
+// mayHaveRun reports whether the request is one that a run elsewhere may have made.
+func (f *writeFlags) mayHaveRun() bool {
+	return f.propose == "" && (f.has("job") || f.base.Version != 0 || f.isSigned)
+}
+
+// Unsure returns the error for a request of which only this run has failed. Exit code Unavailable would say that no run
+// has changed anything, so it becomes Unknown if the request may have run elsewhere.
+func Unsure(mayHaveRun bool, err error) error {
+	if !mayHaveRun || err == nil || exit.Of(err) != exit.Unavailable {
+		return err
+	}
+	return exit.Errorf(exit.Unknown, "outcome unknown: another run may have made this change.\n(In this run, %v)", err)
+}
+
+// checkSameEdit fails unless a script's editor makes the data that an earlier run of the job has saved. The request's
+// id covers only the editor's command, and what that reads may have been rewritten.
+func (w *writer) checkSameEdit(ch change, saved *record.Record) error {
+	ctx, cancel := w.limit(w.ctx)
+	defer cancel()
+	older, err := w.client.Versions(ctx, saved.Name, saved.Version-1, saved.Prev)
+	if err != nil {
+		return &owner.ReadError{Name: saved.Name, History: true, Cause: err}
+	}
+	data, err := ch.revise(older[0])
+	if err == nil && !bytes.Equal(data, saved.Data) {
+		return exit.Errorf(exit.Lost, "an earlier run of this job has saved version %d of %s, "+
+			"but the editor now makes another change, which this run has not written.\n"+
+			"To make that change too, give --job a new word.", saved.Version, saved.Name)
+	}
+	return err
 }
 
 // requestOfJob returns the owner.Change.Request that --job gives a change, or "" without that flag.

@@ -32,12 +32,17 @@ func (w *writer) explain(err error) error {
 	if e, ok := errors.AsType[*owner.StaleError](err); ok {
 		return stale(e.From, e.Current)
 	}
-	if e, ok := errors.AsType[*owner.RepeatError](err); ok && e.Made == 0 {
-		return exit.Errorf(exit.Lost, "nothing was written, since %w.\n"+
-			"See \"ark history %s\". To make the change to the name as it is now, add --from %d.", e, e.Name, e.Current)
-	} else if ok {
-		return exit.Errorf(exit.Lost, "nothing was written, since an earlier run of this command may have made this change already, as version %d.\n"+
+	if e, ok := errors.AsType[*owner.RepeatError](err); ok {
+		return exit.Errorf(exit.Lost, "this run has written nothing, "+
+			"since an earlier run may have made this change already, as version %d.\n"+
 			"See \"ark history %s\". To make it to the name as it is now, add --from %d.", e.Made, e.Name, e.Current)
+	}
+	if e, ok := errors.AsType[*owner.IdleError](err); ok {
+		return exit.Errorf(exit.Refused, "nothing was written: %w. These keys can no longer sign for the name, "+
+			"so the job cannot be recorded as done.\nRun the command without --job, or leave the name out.", e)
+	}
+	if e, ok := errors.AsType[*owner.LostWriteError](err); ok {
+		return exit.Errorf(exit.Lost, "nothing was written: %w.", e)
 	}
 	if e, ok := errors.AsType[*zonetext.UnownedError](err); ok && e.Lapsed != "" {
 		return exit.Errorf(exit.Usage, "nothing was written, since %w.", e)
@@ -106,6 +111,13 @@ var headlines = map[owner.Status]string{
 	owner.Lost:      "Lost: another record holds %s version %d. This is the winner's:",
 }
 
+func headlineOf(result *owner.Result) string {
+	if result.Earlier && result.Status == owner.Saved {
+		return "Saved: %s version %d. That was an earlier run of this job, and this one has written nothing."
+	}
+	return headlines[result.Status]
+}
+
 // finish stores the certificate and reports the outcome. Only then is the pending record forgotten, so that a crash in
 // between loses neither.
 func (w *writer) finish(result *owner.Result) error {
@@ -122,10 +134,11 @@ func (w *writer) finish(result *owner.Result) error {
 	view := shell.ViewCertificate(v, result.Certified, path)
 	w.Report(struct {
 		Outcome owner.Status `json:"outcome"`
+		Earlier bool         `json:"earlier,omitempty"`
 		shell.CertificateView
 		Draw *shell.DrawView `json:"draw,omitempty"`
-	}{result.Status, view, draw}, func() {
-		w.Printf(headlines[result.Status], w.target, view.Record.Version)
+	}{result.Status, result.Earlier, view, draw}, func() {
+		w.Printf(headlineOf(result), w.target, view.Record.Version)
 		w.PrintCertificate(view)
 		if draw != nil {
 			w.Field("draw", describeDraw(draw))

@@ -23,6 +23,15 @@ func giveUp(u *clitest.User, writes func()) {
 	rescueRegistry(u)
 }
 
+// forgetLost removes the certificates of lost writes, as "ark renew" advises.
+func forgetLost(u *clitest.User) {
+	for line := range strings.Lines(u.Want(exit.Lost, "renew")) {
+		if path, isAdvice := strings.CutPrefix(line, "To give it up, remove "); isAdvice {
+			clitest.Must(0, os.Remove(strings.TrimSpace(path)))
+		}
+	}
+}
+
 // rescueRegistry returns once the rescued registry answers. The user's home has yet to hear of it.
 func rescueRegistry(u *clitest.User) {
 	u.Cluster.Stop(3)
@@ -73,6 +82,7 @@ func TestARepeatedCommandDoesNotCallAWriteSavedThatWasGivenUp(t *testing.T) {
 				u.LeavePending("add", "shop", "www A 192.0.2.1")
 				u.Want(exit.OK, "add", "shop", "mail A 192.0.2.2")
 			})
+			forgetLost(u)
 			for _, data := range laterWrites {
 				u.SetElsewhere(data)
 			}
@@ -136,6 +146,7 @@ func TestAChangeFromTheHomesOwnVersionIsSavedThoughAnotherOfThatNumberWasGivenUp
 	u.Want(exit.OK, "claim", "shop")
 	awaitCheckpoint(u)
 	giveUp(u, func() { u.Want(exit.OK, "add", "shop", "www A 192.0.2.1") })
+	forgetLost(u)
 	u.Want(exit.OK, "add", "shop", "mail A 192.0.2.2", "--from", "1")
 	u.Want(exit.OK, "add", "shop", "ftp A 192.0.2.3", "--from", "2")
 }
@@ -180,6 +191,7 @@ func TestARepeatedWriteEndsIfTheVersionBeforeItWasGivenUp(t *testing.T) {
 				t.Errorf("it does not say what became of the first run:\n%s", output)
 			}
 			u.WantVersion(u.Cluster.Client(), 1)
+			forgetLost(u)
 			u.Want(exit.OK, append(args, "--from", "1")...)
 		})
 	}

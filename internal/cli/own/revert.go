@@ -20,7 +20,7 @@ func (a *App) RevertCommand() *cobra.Command {
 		Short: "Bring back a name's earlier DNS records and text",
 		Long: `Write a new version of a name, with the data of an earlier one: see "ark history". Without VERSION it undoes
 the last change to the data. A second such revert would undo the first, so if the history has what may be an earlier one, this
-asks, or without a terminal needs VERSION or --from. The owner always stays as it is now.` + revisionHelp,
+asks, or without a terminal needs VERSION or --from. The owner always stays as it is now.` + baseHelp + rerunHelp,
 		Example: "  ark revert example\n  ark revert example 3",
 		Args:    cobra.RangeArgs(1, 2),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -39,6 +39,7 @@ asks, or without a terminal needs VERSION or --from. The owner always stays as i
 	}
 	f.register(cmd)
 	f.base.register(cmd)
+	f.base.registerForce(cmd)
 	return cmd
 }
 
@@ -48,7 +49,7 @@ func (a *App) revert(ctx context.Context, f *writeFlags, name string, version ui
 	if err != nil {
 		return err
 	}
-	ch := change{Verb: set, Name: name, checksServers: true}
+	ch := change{Verb: set, Name: name, checksServers: true, replaces: true}
 	if version == 0 {
 		ch.resembles = endsInUndo
 	}

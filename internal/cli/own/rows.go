@@ -2,6 +2,7 @@ package own
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -38,8 +39,7 @@ type Batch struct {
 	recipients sync.Map     // of func() (change, error), by the text of a cell
 	asking     sync.Mutex   // held while a passphrase may be asked for
 
-	job    string
-	isNew  bool // the job's word has just been drawn
+	job    Job
 	client *client.Client
 	writes *owner.Writer
 	others otherNames
@@ -166,15 +166,36 @@ func (r *Row) Name() string { return r.change.Name }
 // Fingerprint is the same for two rows just if they ask the same of one name.
 func (r *Row) Fingerprint() string { return r.fingerprint }
 
-// IsHeldBy reports whether a version of the row's name is as the row asks.
-func (r *Row) IsHeldBy(version *record.Record) bool {
-	hasOwner, hasData := version.Owner.Equal(r.change.Owner), bytes.Equal(version.Data, r.change.Data)
-	return version.Held() && (hasOwner || r.change.Verb == set) && (hasData || r.change.Verb == transfer)
+// IsSetBy reports whether a version has the id that a job gives a row which sets the name to that version's data.
+func (r *Row) IsSetBy(job Job, version *record.Record) bool {
+	return slices.ContainsFunc([][]byte{version.Data, bytes.TrimSuffix(version.Data, []byte("\n"))}, func(cell []byte) bool {
+		asked := fingerprint(change{Verb: set, Name: r.Name()}, home.Sighting{}, string(cell))
+		return version.Request == owner.RequestID(RequestOf(job.Word, asked))
+	})
 }
 
-// Connect gives the rows their registry and their job. isNew is as New in owner.Change.
-func (b *Batch) Connect(c *client.Client, job string, isNew bool) {
-	b.job, b.isNew = job, isNew
+// IsHeldBy reports whether a version of the row's name has the data that a set asks for, or the owner that any other
+// row does.
+func (r *Row) IsHeldBy(version *record.Record) bool {
+	if r.change.Verb == set {
+		return version.Held() && bytes.Equal(version.Data, r.change.Data)
+	}
+	return version.Owner.Equal(r.change.Owner)
+}
+
+// A Job ties the runs of a Batch together.
+type Job struct {
+	Word    string
+	IsNew   bool // as New in owner.Change
+	IsNamed bool // the user has chosen the word, and may give it on other machines too
+}
+
+// MayHaveRun reports whether a run with another home may have done the row.
+func (r *Row) MayHaveRun(job Job) bool { return job.IsNamed || r.flags.mayHaveRun() }
+
+// Connect gives the rows their registry and their job.
+func (b *Batch) Connect(c *client.Client, job Job) {
+	b.job = job
 	b.others.histories = zone.NewHistories(c)
 	b.client, b.writes = c, b.app.newWriter(c)
 	var once sync.Once
@@ -211,7 +232,10 @@ func (o *otherNames) wasClaimed(name string, ask func() (bool, error)) (bool, er
 func (r *Row) CheckOtherNames(ctx context.Context) error {
 	r.writer.Client = r.batch.client
 	objection := r.writer.checkServers(ctx, r.change.Name, nil, r.change.Data)
-	if objection == nil || r.batch.isNew {
+	if objection == nil && r.change.Verb == claim {
+		objection = r.Check(ctx, nil)
+	}
+	if objection == nil || r.batch.job.IsNew {
 		return objection
 	}
 	turn, err := r.batch.writes.Take(ctx, r.Name())
@@ -219,8 +243,8 @@ func (r *Row) CheckOtherNames(ctx context.Context) error {
 		return objection
 	}
 	defer turn.Close()
-	if saved, _ := turn.Find(ctx, *r.asked()); saved == nil {
-		return objection
+	if saved, err := turn.Find(ctx, *r.asked()); saved == nil {
+		return cmp.Or(r.writer.explain(err), objection)
 	}
 	return nil
 }
@@ -229,19 +253,15 @@ func (r *Row) asked() *owner.Change {
 	if r.request == nil {
 		r.writer.client = r.batch.client
 		r.request = new(r.writer.request(r.change, r.batch.keys))
-		r.request.Request, r.request.New, r.request.Kept = RequestOf(r.batch.job, r.fingerprint), r.batch.isNew, r.kept
+		job := r.batch.job
+		r.request.Request, r.request.New = RequestOf(job.Word, r.fingerprint), job.IsNew
+		r.request.Shared, r.request.MayLackID = job.IsNamed, true
 	}
 	return r.request
 }
 
-// kept returns a version from the home's certificates, or nil. That spares a request for history, which servers answer
-// more slowly than they take writes.
-func (r *Row) kept(version uint64) *record.Record {
-	kept, _ := r.writer.KeptRecord(r.batch.client.Verifier(), r.change.Name, version)
-	return kept
-}
-
-// Check fails if a set or a transfer would be refused for a name whose newest version has just been read. Write then follows that version.
+// Check fails if the row would be refused for a name whose newest version has just been read. Write then follows that
+// version. The name of a claim is not read, so current is nil.
 func (r *Row) Check(ctx context.Context, current *record.Record) error {
 	r.writer.ctx = ctx
 	return r.writer.explain(r.batch.writes.Check(ctx, r.asked(), current))
@@ -311,6 +331,8 @@ func (r *Row) Write(ctx context.Context, journal Journal) (err error) {
 	if err != nil {
 		return exit.Errorf(exit.Error, "the write was %s, but that cannot be stored: %w\nMend that, and resume the job.", result.Status, err)
 	}
-	w.noteIfOvertaken(result)
+	if !result.Earlier { // The job says more of such a row.
+		w.noteIfOvertaken(result)
+	}
 	return failure
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/internal/cli/shell"
 	"github.com/ark-registry/ark/internal/owner"
+	"github.com/ark-registry/ark/record"
 )
 
 func (a *App) SubmitCommand() *cobra.Command {
@@ -52,7 +53,11 @@ func (a *App) submitDrafts(ctx context.Context, paths []string, f *writeFlags) e
 		}
 	}
 	f.wait = f.wait && d.previous.Free() // Only a claim has anything to wait for.
+	f.isSigned = signed.Name != record.RosterName
 	return a.writing(ctx, signed.Name, f, func(w *writer) error {
+		if err := w.turn.SpareLost(w.ctx, signed); err != nil {
+			return err
+		}
 		kept, _ := w.KeptRecord(w.client.Verifier(), w.target, 1)
 		isRepeated := kept != nil && kept.Digest() == signed.Digest() // The claim need not be paid for again.
 		result, err := w.turn.Send(w.ctx, d.previous, signed, isRepeated)

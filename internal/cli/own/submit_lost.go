@@ -32,6 +32,7 @@ func (a *App) submitAgain(ctx context.Context, paths []string, f *writeFlags) er
 	if f.out != "" && len(all) > 1 {
 		return exit.Errorf(exit.Usage, "--out takes one certificate, and there are %d records to submit", len(all))
 	}
+	f.isSigned = true
 	for _, old := range all {
 		if old.Record.Name == record.RosterName {
 			return exit.Errorf(exit.Usage, "a change of roster cannot be submitted from its certificate. Make a new draft.")

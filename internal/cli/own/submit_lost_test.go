@@ -49,12 +49,12 @@ func TestLostWritesComeBackOnlyByTheCommandsThatRenewPrints(t *testing.T) {
 	u.Want(exit.OK, "renew")
 }
 
-func TestALostWriteStopsNoChangeAndUndoesNone(t *testing.T) {
+func TestALostWriteUndoesNoChangeFromAnotherHome(t *testing.T) {
 	u := losing(t, func(u *clitest.User) {
 		u.Want(exit.OK, "add", "shop", "a A 192.0.2.1")
 		u.Want(exit.OK, "add", "shop", "b A 192.0.2.1")
 	})
-	u.Want(exit.OK, "add", "shop", "c A 192.0.2.1")
+	takeVersion(u)
 	if said := u.Want(exit.Lost, "renew"); strings.Count(said, "was lost") != 2 || strings.Contains(said, "ark submit") {
 		t.Errorf("it should name two writes, of which neither can come back:\n%s", said)
 	}
@@ -108,6 +108,6 @@ func TestAReleaseThatARescueHasLostIsSubmittedAgain(t *testing.T) {
 	u := losing(t, func(u *clitest.User) { u.Want(exit.OK, "release", "shop", "--yes") })
 	u.SubmitLost()
 	u.Want(exit.OK, "renew")
-	u.Want(exit.OK, "claim", "shop")
+	u.Want(exit.OK, "claim", "shop", "; again")
 	u.WantVersion(u.Cluster.Client(), 3)
 }

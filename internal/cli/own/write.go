@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -29,6 +30,7 @@ type writeFlags struct {
 	released     bool // a claim that is drafted is of a name that has been released
 	wait         bool // a claim waits for the registry to open
 	unshown      bool // the change is one of many, so its steps are not shown
+	isSigned     bool // the record has been signed beforehand, and anybody may have sent it
 }
 
 func (f *writeFlags) register(cmd *cobra.Command) {
@@ -99,7 +101,7 @@ func (a *App) newWriter(c *client.Client) *owner.Writer {
 	v := c.Verifier()
 	return &owner.Writer{
 		Registry: c, Store: owner.Files{Store: a.Files(v)}, Claimed: a.unlessKnown(c, c.WasClaimed),
-		Limit: a.limit, Notify: a.showEvent,
+		BeforeRescue: a.BeforeRescue(v), Limit: a.limit, Notify: a.showEvent,
 	}
 }
 
@@ -109,7 +111,7 @@ func (a *App) writing(ctx context.Context, name string, f *writeFlags, write fun
 		return err
 	}
 	a.OnProgress = a.showProgress
-	return a.Connected(ctx, func(ctx context.Context, c *client.Client) (err error) {
+	err := a.Connected(ctx, func(ctx context.Context, c *client.Client) (err error) {
 		w := &writer{App: a, ctx: ctx, client: c, target: name, flags: f}
 		if err := a.awaitOpening(ctx, c, f, name); err != nil {
 			return err
@@ -127,16 +129,12 @@ func (a *App) writing(ctx context.Context, name string, f *writeFlags, write fun
 		if err := w.settle(); err != nil {
 			return err
 		}
-		switch err = w.explain(write(w)); {
-		case exit.Of(err) != exit.Unavailable: // Only Unavailable needs a second look, as it promises that nothing has changed.
-		case w.settledOne:
+		if err = w.explain(write(w)); exit.Of(err) == exit.Unavailable && w.settledOne {
 			return exit.Errorf(exit.Unknown, "outcome unknown: an earlier write is saved, but this run has not been carried out.\n(%v)", err)
-		case f.has("job"):
-			return exit.Errorf(exit.Unknown, "outcome unknown: another run of the job may have made this change.\n"+
-				"(In this run, %v)", err)
 		}
 		return err
 	})
+	return Unsure(f.mayHaveRun(), err)
 }
 
 // unlessKnown wraps ask, which finds out whether a name has been claimed without revealing it. That is costly, so it is
@@ -153,10 +151,28 @@ func (a *App) unlessKnown(c *client.Client, ask func(context.Context, string) (b
 	}
 }
 
-// make makes a change, and tells the turn if the home shows that the name of a claim has been claimed.
+// make makes a change, and tells the turn what the home shows of the past of a name that is to be claimed.
 func (w *writer) make(ch owner.Change) (*owner.Result, error) {
 	ch.WasClaimed = ch.Verb == claim && w.ShowsClaimed(w.client.Verifier(), w.target)
+	ch.Retry = ch.WasClaimed && !ch.Shared && w.hasHeld(&record.Content{Owner: ch.Owner, Data: ch.Data})
 	return w.turn.Make(w.ctx, ch)
+}
+
+// hasHeld reports whether the home has the certificate of a version that is as a claim asks. The claim may then be a
+// second run of the command that got that certificate.
+func (w *writer) hasHeld(claimed *record.Content) bool {
+	versions, _ := w.WrittenVersions(w.client.Verifier(), w.target)
+	return slices.ContainsFunc(versions, func(version uint64) bool {
+		kept := w.kept(version)
+		return kept != nil && kept.SameAsked(claimed)
+	})
+}
+
+// kept returns a version from the home's certificates, or nil. That spares a request for history, which servers answer
+// more slowly than they take writes.
+func (w *writer) kept(version uint64) *record.Record {
+	kept, _ := w.KeptRecord(w.client.Verifier(), w.target, version)
+	return kept
 }
 
 // settle finishes the write that an earlier command left pending, if there is one, and keeps its certificate.
@@ -203,7 +219,7 @@ func (w *writer) carryOut(ch change, keys []record.Signer) (err error) {
 		return w.Propose(v, w.flags.propose, next, from, keys)
 	}
 	result, err := w.make(request)
-	if repeat, ok := errors.AsType[*owner.RepeatError](err); ok && repeat.Made != 0 && ch.Verb == set && canAsk() {
+	if repeat, ok := errors.AsType[*owner.RepeatError](err); ok && ch.Verb == set && canAsk() {
 		w.Notef("an earlier run of this command may have made this change already, as version %d of %s", repeat.Made, ch.Name)
 		if err := w.Confirm(fmt.Sprintf("It will be made to version %d.", repeat.Current)); err != nil {
 			return err
@@ -213,6 +229,11 @@ func (w *writer) carryOut(ch change, keys []record.Signer) (err error) {
 	}
 	if w.noteAttempt(ch, keys, result, err); err != nil {
 		return err
+	}
+	if result.Earlier && ch.showsData && !w.Attended() {
+		if err := w.checkSameEdit(ch, result.Certified.Record); err != nil {
+			return err
+		}
 	}
 	if reason := lostToNoRival(ch, result); reason != nil {
 		return errors.Join(reason, w.turn.Reported())

@@ -112,6 +112,7 @@ func TestAReleaseByAFormerOwnerIsNoReasonToRefuseOne(t *testing.T) {
 func TestAHandoverWhoseHistoryCannotBeReadIsNotMadeBlindly(t *testing.T) {
 	u := clitest.NewUser(t)
 	u.Want(exit.OK, "claim", "shop")
+	u.SetElsewhere("; a version that this home lacks\n")
 	u.Want(exit.OK, "add", "shop", "www A 192.0.2.2")
 	ctx, interrupt := context.WithCancel(t.Context())
 	defer interrupt()
@@ -120,7 +121,7 @@ func TestAHandoverWhoseHistoryCannotBeReadIsNotMadeBlindly(t *testing.T) {
 	if err := u.Run(ctx, &output, "release", "shop", "--yes"); exit.Of(err) != exit.Unavailable {
 		t.Errorf("the exit code is %d:\n%s%v", exit.Of(err), &output, err)
 	}
-	u.Want(exit.OK, "release", "shop", "--yes", "--from", "2")
+	u.Want(exit.OK, "release", "shop", "--yes", "--from", "3")
 }
 
 // The command is killed when it would first tell the owner, as it may be while it waits to write to a full pipe.

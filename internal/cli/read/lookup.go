@@ -222,6 +222,9 @@ func (a *App) HistoryCommand() *cobra.Command {
 				if err != nil {
 					return exit.Errorf(exit.Unavailable, "cannot read the history of %s: %w\nSee \"ark status\".", name, err)
 				}
+				if len(records) > 0 {
+					a.NoteSeen(c.Verifier(), records[len(records)-1])
+				}
 				return a.reportHistory(name, records, a.datesOf(ctx, c, records))
 			})
 		},

@@ -42,7 +42,7 @@ func (r *renewal) noteLost(ctx context.Context, path string, old *record.Record)
 	}
 	r.Lost = append(r.Lost, lost)
 	return exit.Errorf(exit.Lost, "%s version %d was lost when the registry was rescued.\n%s\n"+
-		"To hear no more of it, remove %s", old.Name, old.Version, advice, path)
+		"To give it up, remove %s", old.Name, old.Version, advice, path)
 }
 
 func versionAfter(newest *record.Record) uint64 {

@@ -96,6 +96,7 @@ func (a *App) updates(ctx context.Context, f updatesFlags, names []string) (err 
 		}
 		defer dir.Close()
 		cfg.KeepRead = func(read *client.Result) error { return a.KeepRead(c.Verifier(), read.Certified()) }
+		cfg.BeforeRescue = a.BeforeRescue(c.Verifier())
 		if cfg.Keep, err = a.certificateKeeper(c.Verifier()); err != nil {
 			return err
 		}

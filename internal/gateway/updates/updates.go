@@ -65,11 +65,13 @@ type Config struct {
 	// be an earlier update that was saved after its timeout, which Keep never saw, and a rescue needs a name's versions
 	// in order.
 	KeepRead func(*client.Result) error
-	Secrets  Secrets
-	Dir      disk.FS       // for what keeps an update from being replayed after a restart
-	Timeout  time.Duration // how long a request may wait for the registry
-	Log      *slog.Logger
-	Metrics  prometheus.Registerer
+	// BeforeRescue may be nil too. It is as in owner.Writer, for the certificates that those two have stored.
+	BeforeRescue func(name string, from uint64) ([]*record.Record, error)
+	Secrets      Secrets
+	Dir          disk.FS       // for what keeps an update from being replayed after a restart
+	Timeout      time.Duration // how long a request may wait for the registry
+	Log          *slog.Logger
+	Metrics      prometheus.Registerer
 
 	idle time.Duration // is defaultIdle, except in tests
 }
@@ -107,7 +109,7 @@ func New(cfg Config) (*Server, error) {
 	}
 	cfg.idle = cmp.Or(cfg.idle, defaultIdle)
 	s := &Server{
-		writer: owner.Writer{Registry: cfg.Registry},
+		writer: owner.Writer{Registry: cfg.Registry, BeforeRescue: cfg.BeforeRescue},
 		reader: zone.NewReader(cfg.Registry),
 		cfg:    cfg, replays: replays, early: early, strangers: rate.NewLimiter(1, 20),
 		waiting: map[*secret]*semaphore.Weighted{nil: semaphore.NewWeighted(maxWaiting)},
