@@ -6,7 +6,7 @@ const NUMBERED = /** @type {Record<string, string>} */ ({ 1: 'A', 2: 'NS', 5: 'C
 
 /** @typedef {{name: string, since: number}} Include */
 /** @typedef {{words: string[], first: number, end: number}} Entry its first word is '' if it begins with a space, and it has the lines from first up to end */
-/** @typedef {{host: string, type: string, value: string, server?: string}} DNSRecord */
+/** @typedef {{host: string, type: string, value: string, server?: string, target?: string}} DNSRecord `target` is that of a CNAME or a DNAME */
 
 /** @type {(text: string) => string[]} */
 const linesOf = (text) => text.match(/[^\n]*\n|[^\n]+/g) ?? [];
@@ -99,18 +99,35 @@ export function serverOf(values, origin) {
 }
 
 /** @type {(host: string, ancestor: string) => boolean} */
-const within = (host, ancestor) => `.${host}`.endsWith(`.${ancestor}`);
+export const within = (host, ancestor) => `.${host}`.endsWith(`.${ancestor}`);
 
 /** @type {(record: DNSRecord) => boolean} */
 const isAddress = ({ type }) => type === 'A' || type === 'AAAA';
+
+/**
+ * Returns the highest delegation at or above a host.
+ * @type {(records: DNSRecord[], host: string) => string | undefined}
+ */
+export const cutOf = (records, host) => records.filter((r) => r.type === 'NS' && within(host, r.host)).sort((r, s) => r.host.length - s.host.length)[0]?.host;
+
+/**
+ * Returns the host whose records answer for one under `top`: itself, or the wildcard that covers it, or else ''.
+ * @type {(records: DNSRecord[], host: string, top: string) => string}
+ */
+export function sourceOf(records, host, top) {
+  /** @type {(name: string) => boolean} */
+  const exists = (name) => records.some((record) => within(record.host, name));
+  let encloser = host;
+  while (encloser.length > top.length && !exists(encloser)) encloser = encloser.slice(encloser.indexOf('.') + 1);
+  if (encloser === host) return host;
+  return exists(`*.${encloser}`) ? `*.${encloser}` : '';
+}
 
 /**
  * Leaves out what a DNAME or a delegation hides, and sets apart each DS that has no delegation.
  * @type {(all: DNSRecord[]) => {kept: DNSRecord[], loneDS: DNSRecord[]}}
  */
 function visible(all) {
-  /** @type {(records: DNSRecord[], host: string) => string | undefined} */
-  const cutOf = (records, host) => records.filter((r) => r.type === 'NS' && within(host, r.host)).sort((r, s) => r.host.length - s.host.length)[0]?.host;
   const redirections = all.filter((r) => r.type === 'DNAME' && !cutOf(all, r.host));
   const rest = all.filter((r) => !redirections.some(({ host }) => host !== r.host && within(r.host, host)));
   const servers = rest.filter((r) => r.type === 'NS' && cutOf(rest, r.host) === r.host).map((r) => r.server);
@@ -121,6 +138,9 @@ function visible(all) {
   });
   return { kept, loneDS };
 }
+
+/** @type {(type: string, value: string, origin: string) => {target?: string}} */
+const aliasOf = (type, value, origin) => (type === 'CNAME' || type === 'DNAME' ? { target: serverOf(value.split(' '), origin) } : {});
 
 /** @typedef {{text: string, invalid?: number[]}} Text with the indexes of the lines that are known not to parse */
 
@@ -137,19 +157,19 @@ function read(domain, { text, invalid = [] }) {
     if (start) host = absolute(start, origin);
     if (!type || /(?<!\\)\($/.test(words[words.length - 1]) || invalid.includes(first) || !within(host, `${domain}.`)) continue;
     const clashes = records.some((r) => r.host === host && (r.type === 'CNAME' || type === 'CNAME' || (r.type === type && (type === 'DNAME' || r.value === value))));
-    if (!clashes) records.push({ host, type, value, server: type === 'NS' ? serverOf(value.split(' '), origin) : undefined });
+    if (!clashes) records.push({ host, type, value, server: type === 'NS' ? serverOf(value.split(' '), origin) : undefined, ...aliasOf(type, value, origin) });
   }
   return visible(records);
 }
 
 /** @type {(record: DNSRecord) => boolean} */
-const isHost = (record) => isAddress(record) || record.type === 'CNAME';
+export const isHost = (record) => isAddress(record) || record.type === 'CNAME';
 
 /** @type {(record: DNSRecord) => boolean} */
 const isService = ({ type }) => type === 'HTTPS' || type === 'SVCB';
 
 /** @type {(record: DNSRecord) => boolean} */
-const leadsOn = ({ type }) => ['CNAME', 'DNAME', 'NS'].includes(type);
+export const leadsOn = ({ type }) => ['CNAME', 'DNAME', 'NS'].includes(type);
 
 /**
  * Says whether a record tells the visitors of a host where to connect.
@@ -177,19 +197,34 @@ function vouchesFor(record, host) {
 const answersForPorts = (record, host) => record.host === `*.${host}` && (isService(record) || leadsOn(record) || record.type === 'TLSA');
 
 /**
- * Returns the empty texts that keep a manager's wildcards from answering for the ports of the owner's hosts.
- * @type {(owners: DNSRecord[], merged: DNSRecord[]) => DNSRecord[]}
+ * Adds the empty texts that keep a manager's wildcards from answering for a delegation of the owner's that is not served, and for the
+ * ports of the owner's hosts.
+ * @type {(served: DNSRecord[], owners: DNSRecord[], managed: DNSRecord[], top: string) => void}
  */
-function guards(owners, merged) {
-  /** @type {(records: DNSRecord[], name: string) => boolean} */
-  const exists = (records, name) => records.some(({ host }) => within(host, name));
-  const hosts = merged
-    .filter((wildcard) => !exists(owners, wildcard.host) && owners.some((own) => isHost(own) && answersForPorts(wildcard, own.host)))
-    .map(({ host }) => host.slice('*.'.length));
-  return [...new Set(hosts)]
-    .flatMap((host) => ['_https', '_tcp', '_udp', '_sctp'].map((label) => `${label}.${host}`))
-    .filter((host) => host.replace(/\\\d{3}/g, 'x').length < 255 && !exists(merged, host))
-    .map((host) => ({ host, type: 'TXT', value: '""' }));
+function addGuards(served, owners, managed, top) {
+  /** @type {(host: string) => void} */
+  const guard = (host) => {
+    const fits = host.replace(/\\\d{3}/g, 'x').length < 255;
+    if (fits && !served.some((record) => record.host === host)) served.push({ host, type: 'TXT', value: '""' });
+  };
+  for (const { host, type } of owners.filter((own) => own.type === 'NS' || own.type === 'DS')) {
+    const source = sourceOf(served, host, top);
+    const hidesOwners = type === 'DS' && owners.some((own) => own.host === source && own.type !== 'DS');
+    if (source !== host && !hidesOwners && managed.some((record) => record.host === source)) guard(host);
+  }
+  for (const wildcard of managed.filter((record) => owners.some((own) => isHost(own) && answersForPorts(record, own.host)))) {
+    for (const label of ['_https', '_tcp', '_udp', '_sctp']) guard(`${label}.${wildcard.host.slice('*.'.length)}`);
+  }
+}
+
+/**
+ * Leaves out the NS records of some servers, and the DS records of a delegation that then has none.
+ * @type {(records: DNSRecord[], lapsed: string[]) => DNSRecord[]}
+ */
+function withoutServers(records, lapsed) {
+  if (lapsed.length === 0) return records;
+  const left = records.filter(({ server }) => !server || !lapsed.includes(server));
+  return left.filter(({ host, type }) => type !== 'DS' || left.some((other) => other.type === 'NS' && other.host === host));
 }
 
 /**
@@ -217,18 +252,34 @@ function objection(owners, record, top) {
 }
 
 /**
- * Returns the records that a name serves, the owner's first, and the included ones that the owner's keep out.
- * @type {(domain: string, own: Text, included: Text) => {served: DNSRecord[], leftOut: (DNSRecord & {why: string})[]}}
+ * What a name serves, as zone.Served in Go.
+ * @typedef {object} Merged
+ * @property {string} domain
+ * @property {DNSRecord[]} served the owner's records, then the manager's, then the guards
+ * @property {DNSRecord[]} managed those of `served` that come from the included text
+ * @property {(DNSRecord & {why: string})[]} leftOut the included records that are not served
+ * @property {DNSRecord[]} owners the records of the name's own text, served or not
+ * @property {DNSRecord[]} offered those of the included text
+ * @property {Include | null} include
+ * @property {string[]} lapsed
  */
-export function mergeRecords(domain, ownText, includedText) {
-  const [own, included] = [read(domain, ownText), read(domain, includedText)];
+
+/**
+ * Works out what a name serves. Lapsed name servers are removed before anything is decided by what exists, though the owner's still keep
+ * the manager's records out.
+ * @type {(domain: string, own: Text, included: Text, lapsed?: string[]) => Merged}
+ */
+export function mergeRecords(domain, ownText, includedText, lapsed = []) {
+  const [own, included, top] = [read(domain, ownText), read(domain, includedText), `${domain}.`];
   const [owners, offered] = [own, included].map(({ kept, loneDS }) => [...kept, ...loneDS]);
-  const admitted = offered.filter((record) => !objection(owners, record, `${domain}.`));
+  const admitted = withoutServers(offered.filter((record) => !objection(owners, record, top)), lapsed);
   const undelegated = own.loneDS.filter((ds) => !admitted.some(({ host, type }) => host === ds.host && type === 'NS'));
   /** @type {(record: DNSRecord) => string} */
   const bypass = ({ host }) => (undelegated.some((ds) => within(host, ds.host)) ? 'would get around the owner’s DS record' : '');
-  const served = visible([...owners, ...admitted.filter((record) => !bypass(record))]).kept;
-  served.push(...guards(own.kept, served));
-  const leftOut = offered.filter((record) => !served.includes(record));
-  return { served, leftOut: leftOut.map((record) => ({ ...record, why: objection(owners, record, `${domain}.`) || bypass(record) || 'is hidden, or lacks its delegation' })) };
+  const served = visible([...withoutServers(own.kept, lapsed), ...own.loneDS, ...admitted.filter((record) => !bypass(record))]).kept;
+  const managed = served.filter((record) => offered.includes(record));
+  addGuards(served, owners, managed, top);
+  const leftOut = offered.filter((record) => !served.includes(record))
+    .map((record) => ({ ...record, why: objection(owners, record, top) || bypass(record) || 'is hidden, or lacks its delegation' }));
+  return { domain, served, managed, leftOut, owners, offered, include: includeOf(domain, ownText.text), lapsed };
 }

@@ -7,7 +7,7 @@ import { exactText, isInForce, lapsedServers, listedPin } from './references.js'
 /** @typedef {import('../types/index.d.ts').NameRecord} NameRecord */
 
 /** @type {(record: NameRecord | null) => import('./include.js').Text} */
-function textOf(record) {
+export function textOf(record) {
   const text = record ? exactText(record) : '';
   return { text, invalid: badAddresses(text).map(({ line }) => line) };
 }
@@ -23,7 +23,6 @@ export async function serve(record, lookUp, before) {
   const newest = line && (await lookUp(line.name));
   const manager = line && (await isInForce({ since: line.since, pin: listedPin(record, line.name) }, newest, before)) ? newest : null;
   const lapsed = await lapsedServers(record, manager, lookUp);
-  const left = mergeRecords(record.name, textOf(record), textOf(manager)).served.filter(({ server }) => !server || !lapsed.includes(server));
-  const records = left.filter(({ host, type }) => type !== 'DS' || left.some((other) => other.type === 'NS' && other.host === host));
+  const records = mergeRecords(record.name, textOf(record), textOf(manager), lapsed).served;
   return { record, manager, lapsed, records: records.map(({ host, type, value }) => ({ host, type, value })) };
 }

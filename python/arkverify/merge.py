@@ -1,6 +1,7 @@
 """The rule by which a manager's records join the owner's, which docs/records.md states. The tests share the gateways' cases."""
 
 import re
+from collections.abc import Sequence
 
 from .zonetext import DNSRecord, records_in, within
 
@@ -64,30 +65,55 @@ def displaces(record: DNSRecord, own: DNSRecord, owners: list[DNSRecord]) -> boo
     return joins or hides or misleads or overrides_caa
 
 
-def hides_wildcard(record: DNSRecord, owners: list[DNSRecord], top: str) -> bool:
-    encloser = record.host
-    while encloser != top and not exists(owners, encloser):
+def source_of(records: list[DNSRecord], host: str, top: str) -> str:
+    """Returns the host whose records answer for one: itself, or the wildcard that covers it, or else an empty string."""
+    encloser = host
+    while encloser != top and not exists(records, encloser):
         encloser = encloser.partition(".")[2]
-    return encloser != record.host and exists(owners, f"*.{encloser}")
+    if encloser == host:
+        return host
+    return f"*.{encloser}" if exists(records, f"*.{encloser}") else ""
 
 
-def guards(owners: list[DNSRecord], merged: list[DNSRecord]) -> list[DNSRecord]:
-    """Returns the empty texts that keep a manager's wildcards from answering for the ports of the owner's hosts."""
-    exposed = dict.fromkeys(own.host for wildcard in merged for own in owners
-                            if is_host(own) and answers_for_ports(wildcard, own.host) and not exists(owners, wildcard.host))
-    hosts = [f"{label}.{host}" for host in exposed for label in ("_https", "_tcp", "_udp", "_sctp")]
-    return [DNSRecord(host, "TXT", '""') for host in hosts if len(re.sub(r"\\[0-9]{3}", "x", host)) < 255 and not exists(merged, host)]
+def add_guards(served: list[DNSRecord], owners: list[DNSRecord], managed: list[DNSRecord], top: str) -> None:
+    """Adds the empty texts that keep a manager's wildcards from answering for a delegation of the owner's that is not served, and for
+    the ports of the owner's hosts."""
+    def guard(host: str) -> None:
+        if len(re.sub(r"\\[0-9]{3}", "x", host)) < 255 and not any(record.host == host for record in served):
+            served.append(DNSRecord(host, "TXT", '""'))
+
+    for own in (record for record in owners if record.type in ("NS", "DS")):
+        source = source_of(served, own.host, top)
+        hides_owners = own.type == "DS" and any(other.host == source and other.type != "DS" for other in owners)
+        if source != own.host and not hides_owners and any(record.host == source for record in managed):
+            guard(own.host)
+    for wildcard in managed:
+        if any(is_host(own) and answers_for_ports(wildcard, own.host) for own in owners):
+            for label in ("_https", "_tcp", "_udp", "_sctp"):
+                guard(f"{label}.{wildcard.host.removeprefix('*.')}")
 
 
-def merge(domain: str, data: bytes, included: bytes) -> list[DNSRecord]:
-    """Returns the records that a name serves, the owner's first."""
+def without_servers(records: list[DNSRecord], lapsed: Sequence[str]) -> list[DNSRecord]:
+    """Leaves out the NS records of some servers, and the DS records of a delegation that then has none."""
+    if not lapsed:
+        return records
+    left = [record for record in records if record.server not in lapsed]
+    delegated = {record.host for record in left if record.type == "NS"}
+    return [record for record in left if record.type != "DS" or record.host in delegated]
+
+
+def merge(domain: str, data: bytes, included: bytes, lapsed: Sequence[str] = ()) -> list[DNSRecord]:
+    """Returns the records that a name serves, the owner's first. Lapsed name servers are removed before anything is decided by what
+    exists, though the owner's still keep the manager's records out."""
     own, lone_ds = visible(records_in(domain, data))
     offered, offered_ds = visible(records_in(domain, included))
-    owners = own + lone_ds
-    admitted = [record for record in offered + offered_ds
-                if not any(displaces(record, other, owners) for other in owners)
-                and not hides_wildcard(record, [other for other in owners if other.type != "DS"], f"{domain}.")]
+    owners, top = own + lone_ds, f"{domain}."
+    admitted = without_servers([record for record in offered + offered_ds
+                                if not any(displaces(record, other, owners) for other in owners)
+                                and source_of(own, record.host, top) in (record.host, "")], lapsed)
     # The owner's DS record says that only the holder of its key may answer for a host.
     undelegated = [ds.host for ds in lone_ds if not any(record.host == ds.host and record.type == "NS" for record in admitted)]
-    served, _ = visible(owners + [record for record in admitted if not any(within(record.host, host) for host in undelegated)])
-    return served + guards(own, served)
+    admitted = [record for record in admitted if not any(within(record.host, host) for host in undelegated)]
+    served, _ = visible(without_servers(own, lapsed) + lone_ds + admitted)
+    add_guards(served, owners, [record for record in served if record in admitted], top)
+    return served

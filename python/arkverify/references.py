@@ -64,6 +64,4 @@ def lapsed_servers(record: Struct, manager: Struct | None, look_up: Callable[[st
 
 
 def served_records(record: Struct, manager: Struct | None, lapsed: list[str]) -> list[DNSRecord]:
-    left = [each for each in merge(record.name.decode(), record.data, manager.data if manager else b"") if each.server not in lapsed]
-    delegated = {each.host for each in left if each.type == "NS"}
-    return [each for each in left if each.type != "DS" or each.host in delegated]
+    return merge(record.name.decode(), record.data, manager.data if manager else b"", lapsed)

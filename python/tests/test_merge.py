@@ -20,7 +20,7 @@ class Merge(unittest.TestCase):
     def test_the_owners_records_win(self) -> None:
         for case in CASES["merges"]:
             with self.subTest(case["why"]):
-                served = merge("a.ark", case["own"].encode(), case["included"].encode())
+                served = merge("a.ark", case["own"].encode(), case["included"].encode(), case.get("lapsed", []))
                 self.assertEqual([f"{each.host.removesuffix('a.ark.').rstrip('.') or '@'} {each.type}" for each in served], case["served"])
 
     def test_a_name_server_is_known_however_it_is_spelt(self) -> None:

@@ -93,7 +93,7 @@ func hostUnder(name, typed string) (string, error) {
 
 func (f *pinning) pinHost(name string, data []byte, host string, pins []string) (_ []byte, err error) {
 	records, _ := zone.Parse(name, data) // Lines that cannot be served are left as they are.
-	at := dane.PinHost(host, f.port)
+	at := zone.PinHost(host, f.port)
 	if cut := records.Cut(at); cut != "" {
 		return nil, fmt.Errorf("%s is delegated, so its keys belong in the zone on its own name servers. Add this there, and sign the zone:\n%s TLSA %s",
 			cut, at, strings.Join(pins, "\n"+at+" TLSA "))

@@ -110,7 +110,7 @@ func (a *App) browse(ctx context.Context, c *client.Client, addr string, allowed
 	}
 	return a.serve(ctx, config.Log{}, func(s *service) error {
 		go c.Lookup(s.ctx, record.RosterName) // The first visit then finds the connections made.
-		finder := &dane.Finder{Records: privateRecords(c), Upstream: upstream}
+		finder := &dane.Finder{Serve: privateRecords(c), Upstream: upstream}
 		return (&browse.Proxy{Finder: finder, Authority: authority, Allowed: allowed, Timeout: a.Timeout, Log: s.log}).Serve(s.ctx, listener)
 	})
 }
@@ -133,18 +133,17 @@ func isLocal(r *roster.Roster) bool {
 
 // privateRecords returns the function by which a dane.Finder looks names up. It hides a free name from the servers,
 // which could otherwise claim it first. People do type a name into a browser to see whether it is taken.
-func privateRecords(c *client.Client) func(context.Context, string) (zone.Records, bool, error) {
+func privateRecords(c *client.Client) func(context.Context, string) (*zone.Served, error) {
 	reader := zone.NewReader(c)
-	return func(ctx context.Context, name string) (zone.Records, bool, error) {
+	return func(ctx context.Context, name string) (*zone.Served, error) {
 		if !record.WellSpelt(name) {
-			return nil, false, nil
+			return nil, nil
 		}
 		found, err := c.LookupPrivately(ctx, name)
 		if err != nil || found.Record.Free() {
-			return nil, false, err
+			return nil, err
 		}
-		records, err := reader.Records(ctx, found.Record)
-		return records, true, err
+		return reader.Serve(ctx, found.Record)
 	}
 }
 

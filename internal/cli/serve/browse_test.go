@@ -27,9 +27,9 @@ func TestTheProxyKeepsItsSecrets(t *testing.T) {
 	if said := u.Want(exit.Usage, "browse", "--listen", ":0"); !strings.Contains(said, "only this machine") {
 		t.Error(said)
 	}
-	_, owned, err := privateRecords(u.Cluster.Client())(t.Context(), "my-idea.ark")
-	if _, shown := u.Asked.Load(record.HashName("my-idea.ark")); owned || err != nil || shown {
-		t.Errorf("a free name: owned %v, shown to a server %v, error %v", owned, shown, err)
+	served, err := privateRecords(u.Cluster.Client())(t.Context(), "my-idea.ark")
+	if _, shown := u.Asked.Load(record.HashName("my-idea.ark")); served != nil || err != nil || shown {
+		t.Errorf("a free name: served %v, shown to a server %v, error %v", served, shown, err)
 	}
 	if runtime.GOOS != "windows" {
 		dir := filepath.Join(u.Dir, "browse")

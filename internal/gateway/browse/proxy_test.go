@@ -63,12 +63,11 @@ func newBench(t testing.TB, data string, allowed []netip.Prefix, handler http.Ha
 	authority, listener := must(browse.OpenAuthority(t.TempDir())), must(net.Listen("tcp", "127.0.0.1:0"))
 	b.roots.AppendCertsFromPEM(must(os.ReadFile(authority.RootPath)))
 	b.proxy, b.site = listener.Addr().String(), fmt.Sprint("site.ark:", port)
-	finder := &dane.Finder{Records: func(_ context.Context, name string) (zone.Records, bool, error) {
+	finder := &dane.Finder{Serve: func(_ context.Context, name string) (*zone.Served, error) {
 		if name == "down.ark" {
-			return nil, false, errors.New("<script>too few operators</script>")
+			return nil, errors.New("<script>too few operators</script>")
 		}
-		records, err := zone.Parse(name, []byte(data))
-		return records, true, err
+		return zone.Serve(name, []byte(data), nil), zone.Check(name, []byte(data))
 	}}
 	go (&browse.Proxy{Finder: finder, Authority: authority, Allowed: allowed, Timeout: patience, Log: slog.New(slog.DiscardHandler)}).Serve(t.Context(), listener)
 	b.client = &http.Client{

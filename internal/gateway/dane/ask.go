@@ -22,49 +22,39 @@ type reply struct {
 	target string       // where that alias leads, or ""
 }
 
-// records returns those of the registered name that a host belongs to.
-func (s *search) records(host string) (zone.Records, error) {
+// served returns what is served for the registered name that a host belongs to.
+func (s *search) served(host string) (*zone.Served, error) {
 	name := zone.Registered(host)
-	return s.names.do(name, maxNames, func() (zone.Records, error) {
-		records, owned, err := s.Records(s.ctx, name)
+	return s.names.do(name, maxNames, func() (*zone.Served, error) {
+		served, err := s.Serve(s.ctx, name)
 		if err != nil {
 			return nil, fmt.Errorf("%s %w: %w", name, ErrNoProof, err)
-		} else if !owned {
+		} else if served == nil {
 			return nil, fmt.Errorf("%s %w", name, ErrUnowned)
 		}
-		return records, nil
+		return served, nil
 	})
-}
-
-// cutOver returns the delegation whose servers answer a question, or "". A delegation's own DS records are the registry's to give.
-func cutOver(records zone.Records, name string, qtype uint16) string {
-	if cut := records.Cut(name); cut != name || qtype != dns.TypeDS {
-		return cut
-	}
-	return ""
 }
 
 // answer is the resolver's Gateway. It follows no alias.
 func (s *search) answer(_ context.Context, query *dns.Msg) (*dns.Msg, error) {
 	name, qtype, m := query.Question[0].Name, query.Question[0].Qtype, new(dns.Msg)
-	records, err := s.records(name)
+	served, err := s.served(name)
 	if err != nil {
 		return nil, err
 	}
-	if cut := cutOver(records, name, qtype); cut != "" {
-		m.Ns = records.Set(cut, dns.TypeNS)
+	a := served.Ask(name, qtype)
+	if a.Unread {
+		m.Ns = served.Records.Set(a.Party.Cut, dns.TypeNS)
 		for _, server := range m.Ns {
-			m.Extra = append(m.Extra, records.Addresses(server.(*dns.NS).Ns)...)
+			m.Extra = append(m.Extra, served.Records.Addresses(server.(*dns.NS).Ns)...)
 		}
 		return m, nil
 	}
-	m.Authoritative = true
-	if dname := records.Redirect(name); dname != nil {
-		m.Answer = []dns.RR{&dns.CNAME{Hdr: dns.RR_Header{Name: name, Rrtype: dns.TypeCNAME}, Target: redirected(name, dname)}}
-		return m, nil
+	if m.Authoritative = true; a.Target != "" {
+		m.Answer = []dns.RR{&dns.CNAME{Hdr: dns.RR_Header{Name: name, Rrtype: dns.TypeCNAME}, Target: a.Target}}
 	}
-	source, _ := records.Source(name, zone.Registered(name)+".")
-	for _, rr := range append(records.Set(source, qtype), records.Set(source, dns.TypeCNAME)...) {
+	for _, rr := range a.Set {
 		rr = dns.Copy(rr)
 		rr.Header().Name = name
 		m.Answer = append(m.Answer, rr)
@@ -79,11 +69,11 @@ func redirected(name string, by *dns.DNAME) string {
 // ask puts a question about a name under .ark to whoever is responsible for it.
 func (s *search) ask(name string, qtype uint16) (*reply, error) {
 	return s.replies.do(dns.Question{Name: name, Qtype: qtype}, maxQuestions, func() (*reply, error) {
-		records, err := s.records(name)
+		served, err := s.served(name)
 		if err != nil {
 			return nil, err
 		}
-		r := &reply{name: name, qtype: qtype, cut: cutOver(records, name, qtype)}
+		r := &reply{name: name, qtype: qtype, cut: served.Ask(name, qtype).Party.Cut}
 		if r.cut != "" && qtype == dns.TypeTLSA { // The zone's keys will be needed next, so they travel at the same time.
 			go s.keysOf(r.cut, r.cut)
 		}

@@ -24,7 +24,6 @@ import (
 // These bound the work for one visit. Owners choose the aliases, the name servers and the signatures, so without them
 // one visit could start any amount of work.
 const (
-	maxAliases   = 8   // in one chain
 	maxNames     = 16  // that are looked up in the registry
 	maxQuestions = 64  // to the registry's records and to owners' servers
 	maxChecks    = 128 // of signatures
@@ -38,14 +37,14 @@ var (
 	ErrNoPin     = errors.New("has published no key")
 	ErrUnsigned  = errors.New("is not proven by DNSSEC")
 
-	errTooLong = errors.New("it takes too many steps to resolve, as aliases in a circle do")
+	errTooLong = zone.ErrTooLong
 )
 
 // A Finder finds sites and their pins. It caches nothing, so a key that has been replaced is refused from then on. It
 // is safe for concurrent use.
 type Finder struct {
-	// Records returns what a registered name serves, proven fresh. It reports a name with no owner by owned, and not by an error.
-	Records func(ctx context.Context, name string) (records zone.Records, owned bool, err error)
+	// Serve returns what a registered name serves, proven fresh. It reports a name with no owner by nil, and not by an error.
+	Serve func(ctx context.Context, name string) (*zone.Served, error)
 	// Upstream finds the name servers of a delegated name, if those are outside .ark.
 	Upstream resolve.Upstream
 }
@@ -90,76 +89,53 @@ type search struct {
 	*Finder
 	ctx      context.Context
 	resolver *resolve.Resolver
-	names    once[string, zone.Records]
+	names    once[string, *zone.Served]
 	replies  once[dns.Question, *reply]
 	keys     once[string, []*dns.DNSKEY] // by zone
 	checks   atomic.Int32
 }
 
-// PinHost returns the name of the TLSA records for a port of a host. For a wildcard that is the wildcard itself, since
-// no label can stand before one, and it answers for the names of ports too.
-func PinHost(host string, port uint16) string {
-	if strings.HasPrefix(host, "*.") {
-		return host
-	}
-	return fmt.Sprintf("_%d._tcp.%s", port, host)
-}
-
-// pins returns a site's pins, without its addresses. An alias gets its target's pins only if it is proven to have none
-// of its own. RFC 7671 prefers the target's, but then whoever runs or claims the target could overrule the owner.
+// pins returns a site's pins, without its addresses.
 func (s *search) pins(host string, port uint16) (*Site, error) {
-	site := new(Site)
-	for range maxAliases {
-		site.Names = append(site.Names, plain(host))
-		set, err := s.proven(PinHost(host, port), dns.TypeTLSA)
-		if err != nil {
-			return nil, err
-		}
-		if len(set) > 0 {
-			if site.Pins = usable(set); len(site.Pins) == 0 {
-				return nil, fmt.Errorf("%s %w in a form that is checked here: a TLSA record must have the usage 2 or 3", plain(host), ErrNoPin)
-			}
-			return site, nil
-		}
-		r, err := s.ask(host, dns.TypeA)
-		if err != nil {
-			return nil, err
-		}
-		if !zone.Within(r.target, zone.Apex) {
-			return nil, fmt.Errorf("%s %w for port %d", site.Names[0], ErrNoPin, port)
-		}
-		if err := s.prove(r); err != nil {
-			return nil, err
-		}
-		host = r.target
+	keys, err := zone.FindKeys(s.provenAnswer, host, port)
+	if err != nil {
+		return nil, err
+	} else if len(keys.Pins) == 0 {
+		return nil, fmt.Errorf("%s %w %s", plain(host), ErrNoPin, keys.Why)
 	}
-	return nil, errTooLong
+	site := &Site{Pins: keys.Pins}
+	for _, name := range keys.Hosts {
+		site.Names = append(site.Names, plain(name))
+	}
+	return site, nil
 }
 
-// proven follows aliases to a set of records, and proves each link. It returns no records if their absence is proven,
-// or if an alias leads out of .ark, where nothing can be proven.
-func (s *search) proven(name string, qtype uint16) ([]dns.RR, error) {
-	for range maxAliases {
-		r, err := s.ask(name, qtype)
-		if err != nil {
-			return nil, err
-		}
-		if err := s.prove(r); err != nil {
-			return nil, err
-		}
-		if r.target == "" {
-			return r.set, nil
-		} else if !zone.Within(r.target, zone.Apex) {
-			return nil, nil
-		}
-		name = r.target
+// provenAnswer is a zone.Asker. It proves all that a key may depend on, which an address does not.
+func (s *search) provenAnswer(name string, qtype uint16) (zone.Answer, error) {
+	served, err := s.served(name)
+	if err != nil {
+		return zone.Answer{}, err
 	}
-	return nil, errTooLong
+	a := served.Ask(name, qtype)
+	if !a.Unread {
+		return a, nil
+	}
+	r, err := s.ask(name, qtype)
+	if err != nil {
+		return a, err
+	}
+	if a.Unread, a.Target = false, r.target; r.target == "" {
+		a.Set = r.set
+	}
+	if qtype == dns.TypeTLSA || zone.Within(r.target, zone.Apex) {
+		err = s.prove(r)
+	}
+	return a, err
 }
 
 // addresses follows aliases to a host's addresses of one family.
 func (s *search) addresses(host string, qtype uint16) ([]netip.Addr, error) {
-	for range maxAliases {
+	for range zone.MaxAliases {
 		if !zone.Within(host, zone.Apex) {
 			return net.DefaultResolver.LookupNetIP(s.ctx, map[uint16]string{dns.TypeA: "ip4", dns.TypeAAAA: "ip6"}[qtype], host)
 		}

@@ -56,12 +56,15 @@ var wanted = map[string]string{
 // find looks a host up in a registry of some names, and checks that it reads none twice.
 func find(t *testing.T, names map[string]string, host string) string {
 	var read sync.Map
-	finder := Finder{Records: func(_ context.Context, name string) (zone.Records, bool, error) {
+	finder := Finder{Serve: func(_ context.Context, name string) (*zone.Served, error) {
 		if _, again := read.Swap(name, true); again {
 			t.Errorf("%s: %s is looked up twice", host, name)
 		}
 		data, owned := names[name]
-		return must(zone.Parse(name, []byte(data))), owned, nil
+		if !owned {
+			return nil, nil
+		}
+		return zone.Serve(name, []byte(data), nil), zone.Check(name, []byte(data))
 	}}
 	site, err := finder.Find(t.Context(), host, 443)
 	for _, kind := range []error{errTooLong, ErrUnsigned, ErrNoProof, ErrUnowned, ErrNoAddress, ErrNoPin} {

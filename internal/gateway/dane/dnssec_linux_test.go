@@ -13,6 +13,7 @@ import (
 	"github.com/miekg/dns"
 
 	"github.com/ark-registry/ark/internal/gateway/dnstest"
+	"github.com/ark-registry/ark/internal/gateway/zone"
 )
 
 // Knot signs and serves the owners' zones. The registry sends readers to a server in front of it, which may tamper with the replies.
@@ -153,7 +154,7 @@ func attacks(top string) map[string]attack {
 	// everyDenial offers all the zone's proofs that one would think of, with a wildcard's answer or with none.
 	everyDenial := func(host string, answer tamper) attack {
 		return attack{host, func(q dns.Question, honest *dns.Msg) *dns.Msg {
-			if q.Name != PinHost(host, 443) {
+			if q.Name != zone.PinHost(host, 443) {
 				return nil
 			}
 			reply := answer(q, honest)

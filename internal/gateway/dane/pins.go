@@ -10,22 +10,12 @@ import (
 	"strings"
 
 	"github.com/miekg/dns"
-)
 
-// These are the usages of a TLSA record that need no public authority. The other two do, and no such authority signs for .ark.
-const (
-	ownAuthority = 2 // DANE-TA
-	serversKey   = 3 // DANE-EE
+	"github.com/ark-registry/ark/internal/gateway/zone"
 )
 
 // ErrWrongKey is the error of Check.
 var ErrWrongKey = errors.New("the server does not have a key that the name's owner has published")
-
-func usable(set []dns.RR) []*dns.TLSA {
-	return slices.DeleteFunc(only[*dns.TLSA](set), func(pin *dns.TLSA) bool {
-		return pin.Usage != ownAuthority && pin.Usage != serversKey || pin.Selector > 1 || pin.MatchingType > 2
-	})
-}
 
 // Check returns nil if a server's certificates match a pin. If the server's own key is pinned, its certificate's names,
 // dates and issuer are ignored. If an authority is pinned, they are checked, and the server must send that authority's
@@ -33,12 +23,12 @@ func usable(set []dns.RR) []*dns.TLSA {
 func (s *Site) Check(chain []*x509.Certificate) error {
 	if len(chain) == 0 {
 		return ErrWrongKey
-	} else if s.isPinned(serversKey, chain[0]) {
+	} else if s.isPinned(zone.ServersKey, chain[0]) {
 		return nil
 	}
 	options := x509.VerifyOptions{Roots: x509.NewCertPool(), Intermediates: x509.NewCertPool()}
 	for _, issuer := range chain[1:] {
-		if s.isPinned(ownAuthority, issuer) {
+		if s.isPinned(zone.OwnAuthority, issuer) {
 			options.Roots.AddCert(issuer)
 		} else {
 			options.Intermediates.AddCert(issuer)
@@ -66,7 +56,7 @@ func Pin(file []byte) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	return fmt.Sprintf("%d 1 1 %x", serversKey, sha256.Sum256(key)), nil
+	return fmt.Sprintf("%d 1 1 %x", zone.ServersKey, sha256.Sum256(key)), nil
 }
 
 func publicKeyIn(file []byte) ([]byte, error) {

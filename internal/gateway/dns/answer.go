@@ -20,17 +20,18 @@ const (
 )
 
 // parse returns the parsed records of the name that q has looked up, unless its source cannot afford the parsing. The
-// records are cached by a hash of the data, so they are never out of date. Other queries share them.
-func (s *server) parse(q *query) (records zone.Records, afforded bool) {
+// records are cached by a hash of the data and by the lapsed servers, so they are never out of date. Other queries
+// share them.
+func (s *server) parse(q *query, lapsed ...string) (records zone.Records, afforded bool) {
 	h := q.holding
-	key := parseKey{h.name, q.basisOfAnswer()}
+	key := parseKey{h.name, q.basisOfAnswer(), strings.Join(lapsed, " ")}
 	if records, known := s.parsed.get(key); known {
 		return records, true
 	}
 	if !s.affordParsing(q) {
 		return nil, false
 	}
-	records, _ = zone.Merge(h.name, h.data, q.included)
+	records, _ = zone.Merge(h.name, h.data, q.included, lapsed...)
 	size := 0
 	for _, rr := range records {
 		size += dns.Len(rr)
@@ -40,8 +41,9 @@ func (s *server) parse(q *query) (records zone.Records, afforded bool) {
 }
 
 type parseKey struct {
-	name  string
-	basis record.Digest
+	name   string
+	basis  record.Digest
+	lapsed string
 }
 
 // An apex is the records of "ark." itself, and those that deny a name under it.
@@ -74,9 +76,13 @@ func (s *server) answer(q *query) (done bool) {
 	if !afforded {
 		return true
 	}
-	records, known := q.withoutLapsed(records)
+	lapsed, known := q.lapsedServers(records)
 	if !known {
 		return false
+	} else if len(lapsed) > 0 {
+		if records, afforded = s.parse(q, lapsed...); !afforded {
+			return true
+		}
 	}
 	if cut := records.Cut(q.name); cut != "" && (cut != q.name || q.qtype != dns.TypeDS) {
 		q.unfinished = true

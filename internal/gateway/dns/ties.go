@@ -1,69 +1,86 @@
 package dns
 
 import (
-	"errors"
+	"cmp"
 	"slices"
+	"sync"
 
-	"github.com/miekg/dns"
-
+	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/gateway/zone"
 	"github.com/ark-registry/ark/internal/zonetext"
 	"github.com/ark-registry/ark/record"
 )
 
-// targets holds a query's lookups of the other .ark names in which a delegation's name servers lie.
+// targetsAtOnce bounds the lookups that one query has under way. It is enough for any usual delegation.
+const targetsAtOnce = 16
+
+// targets holds a query's lookups of the other .ark names in which name servers lie.
 type targets struct {
-	wanted  string  // the one to look up next, or ""
-	holding holding // of the last that was looked up
+	wanted  []string // to be looked up next
 	tenures map[string]record.Tenure
 }
 
-var errNotLookedUp = errors.New("it has yet to be looked up")
-
-// withoutLapsed returns the records without those name servers of q.name's delegation whose own names have since been
-// released or changed hands. If it returns false, holdTarget must first look one of those names up.
-func (q *query) withoutLapsed(records zone.Records) (_ zone.Records, known bool) {
-	var hosts []string
-	for _, ns := range records.Set(records.Cut(q.name), dns.TypeNS) {
-		if host := ns.(*dns.NS).Ns; zone.Within(host, zone.Apex) && !zone.Within(host, q.holding.name+".") {
-			hosts = append(hosts, host)
-		}
-	}
+// lapsedServers returns the name servers that bear on q's answer, and whose own names have since been released. If it
+// returns false, holdTargets must first look some of those names up.
+func (q *query) lapsedServers(records zone.Records) (lapsed []string, known bool) {
+	hosts := records.ServersBearingOn(q.name, q.holding.name+".")
 	if len(hosts) == 0 || q.holding.record == nil {
-		return records, true
+		return nil, true
 	}
 	q.memorable = false // The answer depends on other names' data, which its basis would not cover.
 	var manager *record.Record
 	if q.included != nil {
 		manager = q.manager.record
 	}
-	ties := slices.DeleteFunc(zonetext.Ties(q.holding.record, manager), func(t zonetext.Tie) bool {
-		return !slices.Contains(hosts, t.Host)
+	t := &q.targets
+	ties := slices.DeleteFunc(zonetext.Ties(q.holding.record, manager), func(tie zonetext.Tie) bool {
+		return !slices.Contains(hosts, tie.Host)
 	})
-	lapsed, err := zone.Lapsed(ties, func(target string) (record.Tenure, error) {
-		tenure, known := q.targets.tenures[target]
-		if !known {
-			q.targets.wanted = target
-			return tenure, errNotLookedUp
+	lapsed, _ = zone.Lapsed(ties, func(target string) (record.Tenure, error) { // It has no error of its own.
+		tenure, known := t.tenures[target]
+		if !known && len(t.wanted) < targetsAtOnce {
+			t.wanted = append(t.wanted, target)
 		}
 		return tenure, nil
 	})
-	return records.WithoutServers(lapsed), err == nil
+	return lapsed, len(t.wanted) == 0
 }
 
-// holdTarget looks up the name that withoutLapsed has asked for, if any. If it returns false, q is waiting and the
-// caller must no longer touch it.
-func (s *server) holdTarget(q *query) bool {
+// holdTargets looks up the names that lapsedServers has asked for, all at once. If it returns false, q is waiting and
+// the caller must no longer touch it.
+func (s *server) holdTargets(q *query) bool {
 	t := &q.targets
-	if t.wanted == "" {
+	if len(t.wanted) == 0 {
 		return true
-	}
-	if !s.hold(q, t.wanted, &t.holding) {
-		return false
-	}
-	if t.tenures == nil {
+	} else if t.tenures == nil {
 		t.tenures = map[string]record.Tenure{}
 	}
-	t.tenures[t.wanted], t.wanted = t.holding.record.HeldUnder(), ""
-	return true
+	entries := map[string]*cached{}
+	for _, name := range t.wanted {
+		var h holding
+		if entry, known := s.holdKnown(q, name, &h); known {
+			t.tenures[name] = h.record.HeldUnder()
+		} else {
+			entries[name] = entry
+		}
+	}
+	if t.wanted = nil; len(entries) == 0 {
+		return true
+	}
+	s.charge(q, len(entries))
+	var mu sync.Mutex
+	left, deadline := len(entries), q.arrived.Add(s.Timeout)
+	for name, entry := range entries {
+		s.Client.LookupAsync(name, deadline, func(result *client.Result, err error) {
+			h, err := s.learn(name, entry, result, err)
+			mu.Lock()
+			t.tenures[name], q.err = h.record.HeldUnder(), cmp.Or(q.err, err)
+			left--
+			isLast := left == 0
+			if mu.Unlock(); isLast {
+				s.work <- q
+			}
+		})
+	}
+	return false
 }

@@ -123,15 +123,10 @@ func (c *command) changeFor(v *view, after *domain, changesCode bool) (*change, 
 		if changesOwner {
 			return nil, refuse(againstPolicy, "the records of %s are in %s, so change them and the transfer code in separate commands", v.name, target.Name)
 		}
-		if _, err := zone.Merge(v.name, v.record().Data, data); err != nil {
-			return nil, refuse(againstPolicy, "the owner of %s has records that come first: %v", v.name, err)
-		}
-	} else if changesData {
-		inclusion, err := c.includes.Follow(c.ctx, v.name, data)
-		if err != nil {
+	}
+	if changesData {
+		if err := c.checkServed(v, data); err != nil {
 			return nil, err
-		} else if err := zone.CheckIncludedKept(v.name, target.Record.Data, data, inclusion.Data()); err != nil {
-			return nil, refuse(againstPolicy, "%v", err)
 		}
 	}
 	if changesOwner && v.plan != nil {
@@ -147,6 +142,32 @@ func (c *command) changeFor(v *view, after *domain, changesCode bool) (*change, 
 		return nil, nil
 	}
 	return ch, nil
+}
+
+// checkServed refuses new data for a view's target if its records would not be served, or if others would cease to be.
+// Lapsed servers are left to refuseLapsed, since a hold keeps their pins outside the data.
+func (c *command) checkServed(v *view, data []byte) error {
+	own, old := v.record().Data, v.target().Record.Data
+	var before, after *zone.Served
+	if v.plan != nil {
+		before, after = zone.Serve(v.name, own, old), zone.Serve(v.name, own, data)
+		if after.LeftOut != nil {
+			return refuse(againstPolicy, "the owner of %s has records that come first: %v", v.name, after.LeftOut)
+		}
+	} else {
+		inclusion, err := c.includes.Included(c.ctx, v.record())
+		if err != nil {
+			return err
+		}
+		before, after = zone.Serve(v.name, own, inclusion.Data()), zone.Serve(v.name, data, inclusion.Data())
+	}
+	effect := zone.Compare(before, after, v.plan != nil)
+	if len(effect.Replaced) > 0 {
+		return refuse(againstPolicy, "%s, which the manager has set, would no longer be served", effect.Replaced[0])
+	} else if err := effect.Err(); err != nil {
+		return refuse(againstPolicy, "%v", err)
+	}
+	return nil
 }
 
 // dataFor is domain.rewrite, and also refuses a new server that could never be reached, or whose name anybody could claim.

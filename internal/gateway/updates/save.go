@@ -18,6 +18,7 @@ import (
 	"github.com/ark-registry/ark/internal/gateway/memo"
 	"github.com/ark-registry/ark/internal/gateway/zone/compose"
 	"github.com/ark-registry/ark/internal/owner"
+	"github.com/ark-registry/ark/internal/zonetext"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -172,7 +173,7 @@ func (s *Server) judge(ctx context.Context, j *job, t target, hs holders) target
 		after[s.id] = own
 		if j.verdict = s.checkRoom(t, data, after); j.verdict != nil {
 			return t
-		} else if j.verdict = s.checkServers(ctx, compose.NewServers(j.name, t.data, data)); j.verdict != nil {
+		} else if j.verdict = s.checkServers(ctx, t, data); j.verdict != nil {
 			return t
 		}
 		hs[s.id], j.isSaved = own, true
@@ -273,13 +274,19 @@ func (s *Server) takeOver(ctx context.Context) {
 	names.Wait()
 }
 
-// checkServers refuses a delegation to a server in a .ark name that anybody could claim.
-func (s *Server) checkServers(ctx context.Context, hosts []string) error {
+// checkServers refuses a delegation to a server in a .ark name that anybody could claim, or that cannot be pinned. If
+// that were found only when the version is signed, the other updates in it would fail too.
+func (s *Server) checkServers(ctx context.Context, t target, data []byte) error {
+	hosts := compose.NewServers(t.own.Name, t.data, data)
 	warnings, err := compose.CheckServerOwners(ctx, s.cfg.Registry, hosts)
 	for _, warning := range warnings {
 		s.cfg.Log.Warn("a delegation may not work", "why", warning)
 	}
-	if errors.As(err, new(*compose.UnownedError)) {
+	if err == nil && len(hosts) > 0 {
+		_, err = s.reader.Draft(ctx, t.edited(), data, s.cfg.Registry.Verifier().Roster().Rules.RecordFormat())
+	}
+	isCertain := errors.As(err, new(*compose.UnownedError)) || errors.As(err, new(*zonetext.UnownedError))
+	if isCertain || errors.Is(err, record.ErrTooLarge) {
 		return authority.Refuse(dns.RcodeRefused, "%w", err)
 	}
 	return err

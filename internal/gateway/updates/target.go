@@ -20,6 +20,7 @@ import (
 type target struct {
 	own      *record.Record
 	included *record.Record // nil unless an $INCLUDE line is in force
+	lapsed   []string       // the name servers that are left out
 	managed  bool           // the server edits included, and not own
 	found    *client.Result // the lookup of the edited record
 	data     []byte         // of the edited record, with the updates that have been judged since the lookups
@@ -33,22 +34,19 @@ func (t target) edited() *record.Record {
 	return t.own
 }
 
-// recordsWith returns what the name would serve if the edited record had some data, and what would be left out of the included text.
-func (t target) recordsWith(data []byte) (zone.Records, error) {
+// servedWith returns what the name would serve if the edited record had some data.
+func (t target) servedWith(data []byte) *zone.Served {
 	own, included := data, []byte(nil)
 	if t.managed {
 		own, included = t.own.Data, data
 	} else if t.included != nil {
 		included = t.included.Data
 	}
-	records, leftOut := zone.Merge(t.own.Name, own, included)
-	return slices.DeleteFunc(records, zone.IsGuard), leftOut // Hide the guard records, or a tool would try to delete what it has not written.
+	return zone.Serve(t.own.Name, own, included, t.lapsed...)
 }
 
-func (t target) records() zone.Records {
-	records, _ := t.recordsWith(t.data)
-	return records
-}
+// records returns what the name serves, but for the guards, which a tool would try to delete since it has not written them.
+func (t target) records() zone.Records { return t.servedWith(t.data).Written() }
 
 // written returns the records of the edited text alone, under the served name.
 func (t target) written() zone.Records {
@@ -57,14 +55,18 @@ func (t target) written() zone.Records {
 }
 
 // checkServed returns an error unless, with new data in the edited record, the name would serve the records in want
-// instead of those in had. A name serves two texts merged, its own and an included one. A tool must not hear that an
-// update is saved if the text that it did not edit keeps that from taking effect.
+// instead of those in had, and visitors would notice nothing else. A tool must not hear that an update is saved if a
+// lapse, or the text that it did not edit, keeps that from taking effect.
 func (t target) checkServed(data []byte, had, want zone.Records) error {
-	got, leftOut := t.recordsWith(data)
+	after := t.servedWith(data)
+	if err := zone.Compare(t.servedWith(t.data), after, t.managed).Err(); err != nil {
+		return err
+	}
+	got := after.Written()
 	ttl := func(rr dns.RR) uint32 { return min(rr.Header().Ttl, zone.MaxIncludedTTL) }
 	for _, rr := range want {
 		if !slices.ContainsFunc(got, func(served dns.RR) bool { return zone.SameRecord(rr, served) && ttl(rr) == ttl(served) }) {
-			return errors.Join(fmt.Errorf("%v would not be served as it is, since the records in %s itself win", rr, t.own.Name), leftOut)
+			return fmt.Errorf("%v would not be served as it is: %s", rr, after.WhyUnserved(rr))
 		}
 	}
 	for _, rr := range got {
@@ -119,7 +121,8 @@ func (s *Server) find(ctx context.Context, name string) (target, error) {
 		return t, authority.Refuse(dns.RcodeNotAuth, "this server's keys cannot sign for %s, or for a name that it includes", name)
 	}
 	t.data = t.edited().Data
-	return t, nil
+	t.lapsed, err = s.reader.Lapsed(ctx, own, t.included)
+	return t, err
 }
 
 // lookAhead begins to look up the name that was last found to be included, which saves a round trip. It returns a function that

@@ -32,11 +32,8 @@ func Exported(name string, data, included []byte, lapsed ...string) (_ Records, 
 	if name == record.RosterName {
 		return nil, true
 	}
-	own := read(name, data)
-	records, err := own.merge(name, included)
-	all := len(records)
-	records = records.WithoutServers(lapsed).Exportable()
-	return records, len(own.problems) == 0 && err == nil && len(records) == all
+	s := serve(name, data, included, lapsed, Records.Exportable)
+	return s.Records, len(s.own.problems) == 0 && s.LeftOut == nil && !s.trimmed
 }
 
 // Exportable deletes the records that other servers are not given.

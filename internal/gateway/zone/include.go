@@ -8,7 +8,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/ark-registry/ark/internal/gateway/zone/rrtext"
 	"github.com/ark-registry/ark/internal/zonetext"
 	"github.com/ark-registry/ark/record"
 )
@@ -102,17 +101,4 @@ func WithoutInclude(data []byte) []byte {
 // swallow it.
 func WithInclude(data []byte, include Include) []byte {
 	return append(fmt.Appendln(nil, include), WithoutInclude(data)...)
-}
-
-// CheckIncludedKept returns an error if an edit of a name's own data would hide a record that it serves from the included text.
-func CheckIncludedKept(name string, before, after, included []byte) error {
-	own := read(name, before)
-	had, _ := Merge(name, before, included)
-	has, _ := Merge(name, after, included)
-	for _, rr := range slices.DeleteFunc(had, IsGuard) {
-		if h := rr.Header(); !has.Has(rr) && !own.records.Has(rr) && !own.loneDS.Has(rr) {
-			return fmt.Errorf("the %s record of %s, which its manager has set, would no longer be served", rrtext.TypeName(h.Rrtype), h.Name)
-		}
-	}
-	return nil
 }

@@ -19,7 +19,7 @@ func Lapsed(ties []zonetext.Tie, heldUnder func(target string) (record.Tenure, e
 		if !asked {
 			var err error
 			if now, err = heldUnder(tie.Target); err != nil {
-				return nil, fmt.Errorf("%s, which has the name server %s, cannot be read: %w", tie.Target, tie.Host, err)
+				return nil, unreadable(tie, err)
 			}
 			known[tie.Target] = now
 		}
@@ -28,6 +28,10 @@ func Lapsed(ties []zonetext.Tie, heldUnder func(target string) (record.Tenure, e
 		}
 	}
 	return hosts, nil
+}
+
+func unreadable(tie zonetext.Tie, err error) error {
+	return fmt.Errorf("%s, which has the name server %s, cannot be read: %w", tie.Target, tie.Host, err)
 }
 
 // WhyLapsed explains to a user why a lapsed name server is left out.
@@ -49,6 +53,36 @@ func (rs Records) WithoutServers(hosts []string) Records {
 	return slices.DeleteFunc(slices.Clone(left), func(rr dns.RR) bool {
 		return rr.Header().Rrtype == dns.TypeDS && len(left.Set(rr.Header().Name, dns.TypeNS)) == 0
 	})
+}
+
+// ServersBearingOn returns the name servers in other .ark names whose lapse could change the answer for a host. rs are
+// the records of the name top with none left out. A gateway need look up no others, so a name that cannot be read
+// leaves the other hosts working.
+func (rs Records) ServersBearingOn(host, top string) (servers []string) {
+	var foreign Records
+	for _, rr := range rs {
+		if ns, ok := rr.(*dns.NS); ok && Within(ns.Ns, Apex) && !Within(ns.Ns, top) {
+			foreign = append(foreign, rr)
+		}
+	}
+	if len(foreign) == 0 {
+		return nil
+	}
+	// A lapse changes records only at and under its delegation. Those decide which of the host's ancestors exist, and
+	// which wildcard, and may be the addresses of the host's own name servers.
+	encloser, missing := rs.where(func(rr dns.RR) bool { return foreign.Cut(rr.Header().Name) == "" }).Encloser(host, top)
+	asked := []string{host}
+	for _, ns := range rs.Set(rs.Cut(host), dns.TypeNS) {
+		asked = append(asked, ns.(*dns.NS).Ns)
+	}
+	for _, rr := range foreign {
+		cut := rr.Header().Name
+		isOver := slices.ContainsFunc(asked, func(name string) bool { return Within(name, cut) })
+		if isOver || missing != "" && (Within(cut, missing) || Within(cut, "*."+encloser)) {
+			servers = append(servers, rr.(*dns.NS).Ns)
+		}
+	}
+	return servers
 }
 
 // ServersInOtherNames returns the name servers in a name's data that lie in other .ark names. Whoever owns such a name, or claims it,

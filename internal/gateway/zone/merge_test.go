@@ -27,7 +27,7 @@ func TestTheSharedCasesOfInclusion(t *testing.T) {
 		}
 		Merges []struct {
 			Why, Own, Included string
-			Served             []string
+			Lapsed, Served     []string
 		}
 	}
 	if file, err := os.ReadFile("testdata/include.json"); err != nil || json.Unmarshal(file, &cases) != nil || len(cases.Merges) == 0 {
@@ -43,7 +43,7 @@ func TestTheSharedCasesOfInclusion(t *testing.T) {
 		}
 	}
 	for _, c := range cases.Merges {
-		records, _ := Merge("a.ark", []byte(c.Own), []byte(c.Included))
+		records, _ := Merge("a.ark", []byte(c.Own), []byte(c.Included), c.Lapsed...)
 		var got []string
 		for _, rr := range records {
 			got = append(got, Relative(rr.Header().Name, "a.ark.")+" "+rrtext.TypeName(rr.Header().Rrtype))

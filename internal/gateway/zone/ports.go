@@ -52,30 +52,42 @@ func answersForPorts(h *dns.RR_Header, host string) bool {
 	return h.Name == "*."+host && (isService(h) || leadsOn(h) || h.Rrtype == dns.TypeTLSA)
 }
 
-// guards returns records that keep a manager's wildcards from answering for the ports of the owner's hosts, which are
-// in rs. Leaving such a wildcard out would take all its other hosts offline. But a wildcard never answers under a name
-// that exists, so an empty TXT record at each of the portLabels is enough.
-func (rs Records) guards(merged Records) (guards Records) {
-	for _, rr := range merged {
-		wildcard := rr.Header()
-		host := strings.TrimPrefix(wildcard.Name, "*.")
+// guardPorts keeps a manager's wildcards from answering for the ports of the owner's hosts. Leaving such a wildcard out
+// would take all its other hosts offline. But a wildcard never answers under a name that exists, so an empty TXT record
+// at each of the portLabels is enough. A record further down makes that name exist too, but may be gone later, when a
+// transfer has made all these records the owner's. So it does not stand in for a guard.
+func (s *Served) guardPorts() {
+	for _, rr := range s.managed {
+		host := strings.TrimPrefix(rr.Header().Name, "*.")
 		isOwnersHost := func(own dns.RR) bool { return locatesHost(own.Header()) && own.Header().Name == host }
-		if !answersForPorts(wildcard, host) || rs.Exists(wildcard.Name) || !slices.ContainsFunc(rs, isOwnersHost) {
-			continue
-		}
-		for _, label := range portLabels {
-			header := dns.RR_Header{Name: label + host, Rrtype: dns.TypeTXT, Class: dns.ClassINET, Ttl: wildcard.Ttl}
-			if _, fits := dns.IsDomainName(header.Name); fits && !merged.Exists(header.Name) && !guards.Exists(header.Name) {
-				guards = append(guards, &dns.TXT{Hdr: header, Txt: []string{""}})
+		if answersForPorts(rr.Header(), host) && slices.ContainsFunc(s.own.records, isOwnersHost) {
+			for _, label := range portLabels {
+				s.guard(label+host, rr.Header().Ttl)
 			}
 		}
 	}
-	return guards
 }
 
-// IsGuard reports whether a record has the form of one that Merge adds by itself, and that nobody has written.
-func IsGuard(rr dns.RR) bool {
-	text, isText := rr.(*dns.TXT)
-	isAtPorts := func(label string) bool { return strings.HasPrefix(rr.Header().Name, label) }
-	return isText && slices.Equal(text.Txt, []string{""}) && slices.ContainsFunc(portLabels, isAtPorts)
+// guardDelegations keeps a manager's wildcards from answering for a host whose NS or DS records the owner has written,
+// while those are not served. A DS record alone takes no host from a wildcard of the owner's, so nor may its guard.
+func (s *Served) guardDelegations() {
+	for _, rr := range s.own.all() {
+		h := rr.Header()
+		if h.Rrtype != dns.TypeNS && h.Rrtype != dns.TypeDS {
+			continue
+		}
+		source, _ := s.Records.Source(h.Name, s.Name+".")
+		if source != h.Name && len(s.managed.Types(source)) > 0 && (h.Rrtype == dns.TypeNS || len(s.own.records.Types(source)) == 0) {
+			s.guard(h.Name, min(h.Ttl, MaxIncludedTTL))
+		}
+	}
+}
+
+// guard makes a host exist, unless it has a record.
+func (s *Served) guard(host string, ttl uint32) {
+	if _, fits := dns.IsDomainName(host); fits && len(s.Records.Types(host)) == 0 {
+		header := dns.RR_Header{Name: host, Rrtype: dns.TypeTXT, Class: dns.ClassINET, Ttl: ttl}
+		guard := &dns.TXT{Hdr: header, Txt: []string{""}}
+		s.Records, s.guards = append(s.Records, guard), append(s.guards, guard)
+	}
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/zonetext"
 	"github.com/ark-registry/ark/record"
@@ -60,13 +62,8 @@ func (i *Inclusion) WhyInert() string {
 	return fmt.Sprintf("%q has lapsed, since %s has been released", i.Include, i.Name)
 }
 
-// Served is what gateways serve for one version of a name.
-type Served struct {
-	Records   Records
-	Inclusion *Inclusion // nil if the name includes nothing
-	Lapsed    []string   // the name servers that are left out: see WhyLapsed
-	leftOut   error      // of Merge
-}
+// lookupsAtOnce bounds the lookups of name servers' names that one call has under way.
+const lookupsAtOnce = 64
 
 // Serve makes fresh lookups of the name that a record includes, and of those that have its name servers. If one fails it returns no
 // records, since the others alone would deny hosts that exist.
@@ -75,18 +72,61 @@ func (r *Reader) Serve(ctx context.Context, of *record.Record) (*Served, error) 
 	if err != nil {
 		return nil, err
 	}
-	lapsed, err := Lapsed(zonetext.Ties(of, inclusion.Manager()), func(target string) (record.Tenure, error) {
-		found, err := r.archive.Lookup(ctx, target)
-		if err != nil {
-			return record.Tenure{}, err
-		}
-		return found.Record.HeldUnder(), nil
-	})
+	return r.ServeWith(ctx, of, inclusion)
+}
+
+// ServeWith is Serve for a caller that has the inclusion, which may be nil, or may have a record that is yet to be saved.
+func (r *Reader) ServeWith(ctx context.Context, of *record.Record, inclusion *Inclusion) (*Served, error) {
+	lapsed, err := r.Lapsed(ctx, of, inclusion.Manager())
 	if err != nil {
 		return nil, err
 	}
-	records, leftOut := Merge(of.Name, of.Data, inclusion.Data())
-	return &Served{records.WithoutServers(lapsed), inclusion, lapsed, leftOut}, nil
+	served := Serve(of.Name, of.Data, inclusion.Data(), lapsed...)
+	served.Inclusion = inclusion
+	return served, nil
+}
+
+// Lapsed returns the lapsed name servers of a record and of the one that it includes, which may be nil. It looks their
+// names up side by side.
+func (r *Reader) Lapsed(ctx context.Context, of, included *record.Record) ([]string, error) {
+	ties := zonetext.Ties(of, included)
+	tenures := map[string]*record.Tenure{}
+	lookups, ctx := errgroup.WithContext(ctx)
+	lookups.SetLimit(lookupsAtOnce)
+	for _, tie := range ties {
+		if tenures[tie.Target] != nil {
+			continue
+		}
+		tenure := new(record.Tenure)
+		tenures[tie.Target] = tenure
+		lookups.Go(func() error {
+			found, err := r.archive.Lookup(ctx, tie.Target)
+			if err != nil {
+				return unreadable(tie, err)
+			}
+			*tenure = found.Record.HeldUnder()
+			return nil
+		})
+	}
+	if err := lookups.Wait(); err != nil {
+		return nil, err
+	}
+	return Lapsed(ties, func(target string) (record.Tenure, error) { return *tenures[target], nil })
+}
+
+// Draft returns the version after from with some data, and with the pins that it would be signed with. It is only for
+// Serve, since it has no signature.
+func (r *Reader) Draft(ctx context.Context, from *record.Record, data []byte, format record.Format) (*record.Record, error) {
+	next := record.After(from.Name, from, format)
+	next.Data = data
+	err := zonetext.Pin(&next, from, func(name string) (*record.Record, error) {
+		found, err := r.archive.Lookup(ctx, name)
+		if err != nil {
+			return nil, err
+		}
+		return found.Record, nil
+	})
+	return &record.Record{Content: next}, err
 }
 
 // Records returns only the records of Serve.

@@ -44,8 +44,8 @@ func (s *Served) View() View {
 	if inclusion.Record != nil {
 		view.Include.Version = inclusion.Record.Version
 	}
-	if s.leftOut != nil {
-		view.Include.LeftOut = strings.Split(s.leftOut.Error(), "\n")
+	if s.LeftOut != nil {
+		view.Include.LeftOut = strings.Split(s.LeftOut.Error(), "\n")
 	}
 	return view
 }

@@ -85,9 +85,10 @@ func lineOf(name string, rr dns.RR) string {
 }
 
 // Absorbed returns data with no $INCLUDE line that serves the same records as before. served is what the name serves
-// now, with the included text.
+// now, with the included text. Its guards are copied too, or the dismissed manager's wildcards would answer for the
+// ports of the owner's hosts.
 func Absorbed(name string, data []byte, served zone.Records) ([]byte, error) {
-	data, err := Rewrite(name, zone.WithoutInclude(data), slices.DeleteFunc(slices.Clone(served), zone.IsGuard))
+	data, err := Rewrite(name, zone.WithoutInclude(data), served)
 	if err != nil {
 		return nil, fmt.Errorf("the records that %s includes cannot be made its own: %w", name, err)
 	}
