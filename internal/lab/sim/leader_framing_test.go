@@ -17,7 +17,7 @@ const dutyGo = "order/duty.go"
 
 var duties = []mutation{
 	{"owing a birth that the leader may refuse", dutyGo, theAttack("ByShowingAnOldBirthToAllButTheLeader") + "/3", []string{"l.isNear(seat, life) && life+1 >= l.lives[seat]", "true"}},
-	{"taking only the reports that it has heard", "order/leader.go", theAttack("ByShowingTheLeaderLargerRivals"), []string{"r.heard == 0 && !l.session.Reached(l.dueAt(t, r.Report))", "r.heard == 0"}},
+	{"taking only the reports that it has heard", "order/leader.go", theAttack("ByKeepingTheLeaderOneRelayBehind"), []string{"r.heard == 0 && !l.session.Reached(l.dueAt(t, r.Report))", "r.heard == 0"}},
 	{"owing a report before its turn", dutyGo, theAttack("ByShowingTheLeaderLargerRivals"), []string{"	return t[r.Seat()]", "	if l.session.Self != l.Leader() {\nreturn 0\n}\nreturn t[r.Seat()]"}},
 	{"taking no more than is asked", dutyGo, theAttack("ByKeepingTheLeaderOneRelayBehind"), []string{"from = at - sess.Patience", "from = at"}},
 	{"asking for relays only if one comes first", detoursGo, theAttack("ByBeatingEachRelayToTheLeader"), []string{"sess.Now < held.came+sess.RelayAfter/2", "sess.Now < held.came"}},
@@ -162,6 +162,29 @@ func TestAttackByShowingTheLeaderLargerRivals(t *testing.T) {
 			c.pass(2 * time.Second)
 		}
 		c.pass(3 * time.Second)
+	})
+}
+
+// Each large report and its small rival have one header. If the leader took all the large ones, the followers' small ones would
+// wait until their last resort.
+func TestAttackByALongRunOfRivalsInOneBatch(t *testing.T) {
+	frame(t, 20*ms, func(c *cabal) {
+		for number := range uint64(130) {
+			small, large := &wire.Report{Number: number}, &wire.Report{Number: number, Receipts: make([]wire.Receipt, wire.MaxReceipts)}
+			both := c.adversary.say(c.present(), 12, small.Entry(), large.Entry())
+			small.Member, large.Member = both.Signed(0).Member, both.Signed(1).Member
+			c.show(12, c.honest(0), &wire.Reports{Reports: []*wire.Report{small}}, &wire.Reports{Reports: []*wire.Report{large}}, 0)
+		}
+		c.pass(11 * time.Second)
+	})
+}
+
+// No leader can take these within the followers' last resort.
+func TestAttackByALongRunOfLargeReports(t *testing.T) {
+	frame(t, 20*ms, func(c *cabal) {
+		m := c.reports(12, 130, 130)
+		c.show(12, c.honest(0), m, m, 0)
+		c.pass(10 * time.Second)
 	})
 }
 

@@ -15,15 +15,15 @@ import (
 
 // The liars are asked first, and answer when it is of no more use.
 func TestRushBesideLiarsWhoFrameHonestSeatsWithUselessCopies(t *testing.T) {
-	frameSeats(t, 1500*ms, 0)
+	frameSeats(t, 1500*ms, 0, time.Second)
 }
 
 // Every copy takes this long, so nobody can be asked who is quicker.
 func TestRushBesideLiarsWhoFrameHonestSeatsThatAreLate(t *testing.T) {
-	frameSeats(t, never, 600*ms)
+	frameSeats(t, never, 600*ms, 2*time.Second)
 }
 
-func frameSeats(t *testing.T, liarsAnswerIn, honestAnswerIn time.Duration) {
+func frameSeats(t *testing.T, liarsAnswerIn, honestAnswerIn, limit time.Duration) {
 	playRush(t, followers, func(r *rush) {
 		bundles, honest := map[wire.BundleKey]*wire.Bundle{}, r.serving()
 		var send func(number uint64)
@@ -55,8 +55,12 @@ func frameSeats(t *testing.T, liarsAnswerIn, honestAnswerIn time.Duration) {
 			return carry(from, to, m)
 		}
 		r.endorseToFrame()
-		r.pass(10 * time.Second)
-		r.mustBeWell()
+		r.pass(8 * time.Second)
+		from := r.now
+		r.pass(6 * time.Second)
+		if p99, unanswered := r.outcome(from, from+4*time.Second); p99 > limit || unanswered > 0.01 {
+			r.violate("%.0f%% of the claims had no answer, and the rest took %v", 100*unanswered, p99)
+		}
 	})
 }
 
@@ -81,4 +85,43 @@ func (r *rush) endorseToFrame() {
 			r.after(r.limits.FetchAfter*3/2, func() { r.tell(r.honest(), 12, r.adversary.say(r.present(), 12, e)) })
 		}
 	}
+}
+
+// Every certificate needs an operator that is far too slow. The liars give their receipts at once, fill their lanes, and endorse nothing.
+func TestRushBesideAStarvedOperatorTakesLittleOfTheLiarsJunk(t *testing.T) {
+	playRush(t, followers, func(r *rush) {
+		r.rate = landrush / 10
+		r.flatter()
+		var fill func()
+		fill = func() {
+			for liar := range followers.Seats() {
+				b := &wire.Bundle{Seat: liar, Number: uint64(r.now), Envelopes: []seal.Envelope{r.seal(r.sign(r.coin(0), nil))}}
+				r.tell(r.honest(), liar, b)
+				r.adversary.eavesdrop(b)
+			}
+			r.after(2*r.limits.BundleEvery, fill)
+		}
+		fill()
+		r.at(8).toil = 20 * ms
+		r.pass(6 * time.Second)
+		before := r.at(1).node.Stats().LaneBytes[3]
+		r.pass(4 * time.Second)
+		rate := r.referee.roster().Rules.ClaimBytes
+		if taken := int(r.at(1).node.Stats().LaneBytes[3]-before) / 4; taken > rate/8 {
+			r.violate("a liar has had %d%% of its lane", 100*taken/rate)
+		}
+	})
+}
+
+// The log goes on, but no claim can be opened, so none is finished.
+func TestRushStopsAtTheWindowsWhileNoClaimIsFinished(t *testing.T) {
+	playRush(t, followers, func(r *rush) {
+		carry := r.network.drops
+		r.network.drops = func(from, to *machine, m wire.Message) bool { return is[*wire.Shares](m) || carry(from, to, m) }
+		r.pass(6 * time.Second)
+		window := int(r.limits.Window.Seconds()*float64(r.referee.roster().Rules.ClaimBytes)) / seal.SignatureCost
+		if behind := r.at(1).node.Stats().Behind; behind > r.honest().Len()*window*3/2 {
+			r.violate("%d claims are due and not finished, and a window holds %d", behind, window)
+		}
+	})
 }
