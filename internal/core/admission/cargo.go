@@ -60,6 +60,30 @@ func (ac *Controller) unpack(c *cargo, i int) *item {
 	return it
 }
 
+// repack undoes unpack for a claim that is settled and answered, if all that is known of it is that one peer's bundle
+// has it. Its item would last as long as that bundle, and most of a seat's items are such hedges.
+func (ac *Controller) repack(it *item) {
+	isDone := it.settled && len(it.tickets) == 0 && !it.listed
+	if !isDone || it.update != nil || it.bundled || it.bundles != 1 || len(it.carriers) != 1 {
+		return
+	}
+	c, i := ac.cargoes[it.carriers[0].Bundle], it.carriers[0].Index
+	if c == nil || !ac.glimpses.restore(c, i, &it.digest) {
+		return
+	}
+	c.settle(i, it.slot)
+	ac.items.Delete(it.digest)
+}
+
+// settle notes the slot of a glimpsed write that the executor has taken.
+func (c *cargo) settle(i int, slot record.Slot) {
+	if c.slots == nil {
+		c.slots = make([]record.Slot, c.Len())
+	}
+	c.slots[i] = slot
+	c.resting.Remove(i)
+}
+
 // glimpsedIn returns the cargo of a bundle's write if that write has no item of its own yet, and otherwise nil.
 func (ac *Controller) glimpsedIn(at lanes.Item) *cargo {
 	if c := ac.cargoes[at.Bundle]; c != nil && c.glimpsed.Has(at.Index) {
@@ -155,11 +179,7 @@ func (ac *Controller) Verdicts(all []executor.Verdict) {
 				known = append(known, v)
 				continue
 			}
-			if c.slots == nil {
-				c.slots = make([]record.Slot, c.Len())
-			}
-			c.slots[v.Via.Index] = v.Slot
-			c.resting.Remove(v.Via.Index)
+			c.settle(v.Via.Index, v.Slot)
 		}
 		ac.warmVerdicts(known)
 		for _, v := range known {

@@ -114,6 +114,16 @@ func (g *glimpses) add(c *cargo, index int, digest *record.Digest) bool {
 	return false
 }
 
+// restore is add for a write that may still have its cell, from before it was given an item.
+func (g *glimpses) restore(c *cargo, index int, digest *record.Digest) bool {
+	c.glimpsed.Add(index)
+	if found, _ := g.find(digest); found != nil {
+		return true
+	}
+	c.glimpsed.Remove(index)
+	return g.add(c, index, digest)
+}
+
 // undock removes a cargo from the table. Raising the berth's era frees all its cells at once.
 func (g *glimpses) undock(c *cargo) {
 	g.berths[c.berth], g.writes, g.vacant = nil, g.writes-c.Len(), append(g.vacant, c.berth)

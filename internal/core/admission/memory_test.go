@@ -26,8 +26,12 @@ func TestASeatKeepsAClientsEnvelopeOnlyUntilItsClaimIsSettledAndAnswered(t *test
 	if r.controller.close(it.tickets[0]); it.envelope != nil {
 		t.Fatal("the envelope is kept")
 	}
+	if r.Pass(r.Patience); r.bundled() != 0 || r.controller.items.Get(e.Identity()) != nil {
+		t.Fatal("the item is kept, although its bundle says all that is known of it")
+	}
 
 	r.submit(new(client), e)
+	it = r.controller.find(e.Identity())
 	if r.Pass(r.Patience); len(it.tickets) != 1 || it.tickets[0].request == nil || r.bundled() != 0 {
 		t.Error("a client who comes later does not wait for the same outcome")
 	}

@@ -75,6 +75,7 @@ func (ac *Controller) close(t *ticket) {
 		// The item lasts as long as its bundle, which is seconds longer. Up to five seats would each keep the envelope and its hashes for nothing.
 		if it.settled && len(it.tickets) == 0 {
 			it.envelope = nil
+			ac.repack(it)
 		}
 		ac.discard(it)
 	}

@@ -23,7 +23,7 @@ type Table[K comparable, V any] struct {
 // Table.
 const tableParts = 32
 
-// A tablePart has a number of cells that is a power of two, or none, and at least half of them are empty. The hashes
+// A tablePart has a number of cells that is a power of two, or none, and at least a third of them are empty. The hashes
 // are in an array of their own, a tenth of the cells' size. Most lookups are for keys that the table lacks, and read
 // only that array.
 type tablePart[K comparable, V any] struct {
@@ -112,7 +112,7 @@ func (t *Table[K, V]) Place(key K) *V {
 // Set gives a key a value.
 func (t *Table[K, V]) Set(key K, value V) {
 	p, hash := t.hash(key)
-	if 2*p.count >= len(p.cells) {
+	if 3*(p.count+1) > 2*len(p.cells) {
 		p.grow()
 	}
 	at := p.find(hash, key)
