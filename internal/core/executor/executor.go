@@ -298,7 +298,7 @@ const drawnAtOnce = 512
 // Tick opens, draws and files the decided blocks, as far as their bundles and shares have come.
 func (ex *Executor) Tick() {
 	ex.openOldest()
-	ex.noteTrailing()
+	ex.noteLags()
 	// After a stall many blocks are ready at once. Drawing them all in one turn would delay this operator's votes and
 	// cause another stall, so each turn draws a limited number of items.
 	for items := 0; len(ex.jobs) > 0 && ex.jobs[0].stage == opened && !ex.sliceIsFull() && (items < ex.session.Stint(drawnAtOnce) || ex.session.Reached(ex.session.Now+1)); {
@@ -313,6 +313,7 @@ func (ex *Executor) Tick() {
 
 // Vote takes an endorsement of winners or of a checkpoint, from a peer or from the operator's own batch once that is durable.
 func (ex *Executor) Vote(v ballot.Vote) {
+	ex.lags.excuse(v)
 	if v.Entry().Kind == cert.KindCheckpoint {
 		ex.countCheckpoint(v)
 	} else {
