@@ -524,6 +524,29 @@ func (w *world) answerVectors() (vectors []vector) {
 	add("a statement about an older checkpoint", ok, claimed, 0, one(func(s *Statement) { s.Checkpoint-- }), nil)
 	add("after a roster change", ok, claimed, 1, nil, nil)
 
+	// holders gives some seats' statements their Holders. spare adds a statement of seat 3, which has those given.
+	holders := func(bySeat map[int]Holders) func(*Statement) {
+		return func(s *Statement) { s.SetHolders(new(bySeat[s.Seat])) }
+	}
+	spare := func(h Holders) func(*Ask, *Answer, *Item) {
+		return func(_ *Ask, a *Answer, _ *Item) {
+			s := *a.Statements[0]
+			s.Seat, s.Exceptions = 3, nil
+			s.SetHolders(&h)
+			s.Signature = key(holder(s.Roster, s.Seat)).Sign(s.Message(w.id()))
+			a.Statements = append(a.Statements, &s)
+		}
+	}
+	add("a rejoin that only its own seat knows of", ok, claimed, 0, holders(map[int]Holders{4: {4: 3}}), nil)
+	add("a rejoin whose grant a peer has yet to see", ok, claimed, 0, holders(map[int]Holders{4: {4: 3}, 5: {4: 2}}), nil)
+	add("a rejoin of a seat that says nothing", ok, claimed, 0, holders(map[int]Holders{5: {0: 2}}), nil)
+	add("a statement of a process that has been replaced", notFresh, claimed, 0, holders(map[int]Holders{5: {4: 2}}), nil)
+	add("a statement of a process that has been replaced in its turn", notFresh, claimed, 0, holders(map[int]Holders{4: {4: 2}, 12: {4: 3}}), nil)
+	add("a tenth statement, which says that all others are void", ok, claimed, 0, nil, spare(Holders{4: 9, 9, 9, 9, 9, 9, 9, 9, 9}))
+	add("a tenth statement, in place of one that is void", ok, claimed, 0, holders(map[int]Holders{5: {4: 2}, 6: {4: 2}}), spare(Holders{4: 2}))
+	add("a tenth statement, and two that are void", notFresh, claimed, 0, holders(map[int]Holders{5: {4: 2}}), spare(Holders{12: 2}))
+	add("holders under another ask's number", ok, claimed, 0, except(Exception{4, 4, 2}), nil)
+
 	// twin asks for a name whose hash first differs in the given byte, and shows it absent.
 	twin := func(at int) func(*Ask, *Answer, *Item) {
 		return func(ask *Ask, _ *Answer, it *Item) {

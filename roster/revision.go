@@ -16,7 +16,7 @@ const (
 	Revision2
 	// Revision3 has records of format 2.
 	Revision3
-	// Revision4 has an agreed time that leaves absent operators' clocks out.
+	// Revision4 has an agreed time that leaves absent operators' clocks out, and statements that a rejoin voids.
 	Revision4
 
 	// NewestRevision is the highest that this release knows. New registries are founded with it.

@@ -135,3 +135,13 @@ func (e *Epoch) LastEvent() uint64 {
 	}
 	return last
 }
+
+// Holders returns, for each seat, the checkpoint of its last request to rejoin or of the grant that followed. Unlike
+// lives, those outlast the epoch. A process is proven only at a checkpoint that shows its own grant, so any later
+// request has a higher number.
+func (e *Epoch) Holders() (holders cert.Holders) {
+	for seat := range e.Rejoins {
+		holders[seat] = max(e.Rejoins[seat].Asked, e.Rejoins[seat].Granted)
+	}
+	return holders
+}

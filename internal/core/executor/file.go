@@ -119,8 +119,9 @@ func (ex *Executor) file() {
 func (ex *Executor) prepare(next *filing) {
 	sess := ex.session
 	next.busy = true
+	var holders cert.Holders
 	sess.File(func() (err error) {
-		next.records, next.state = bySlot(next.winners), next.completedState()
+		next.records, next.state, holders = bySlot(next.winners), next.completedState(), HoldersOf(next.state)
 		if next.update, err = sess.Ledger.PrepareAt(next.records, next.date); err == nil {
 			Bind(&next.update.Checkpoint, next.state)
 		}
@@ -136,6 +137,7 @@ func (ex *Executor) prepare(next *filing) {
 		note := ex.signer.Note()
 		next.busy, next.frame, note.Snapshot = false, note.Serial, next.state
 		ex.signer.Witness.HandOver(next.roster)
+		ex.signer.Witness.KnowHolders(holders)
 		ex.signer.Say(next.update.Checkpoint.Entry())
 	})
 }

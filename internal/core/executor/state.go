@@ -120,6 +120,9 @@ func Bind(k *cert.Checkpoint, encoded []byte) {
 	k.Fold, k.Time = Hash(encoded), TimeOf(encoded)
 }
 
+// HoldersOf returns the holders of the seats in an encoded State.
+func HoldersOf(encoded []byte) cert.Holders { return peek(encoded).Epoch.Holders() }
+
 // TimeOf returns the agreed time in an encoded State, or 0 if it has none.
 func TimeOf(encoded []byte) uint64 { return peek(encoded).Clocks.Time }
 

@@ -103,8 +103,11 @@ func (n *Node) begin(state *executor.State, current *roster.Roster) {
 	if life := s.Life(); state.Log.Next[w.Self] < life.Start() {
 		sess.log.Report(w.Self, s.Birth(current, sess.Epoch, life))
 	}
+	s.Witness.KnowHolders(state.Epoch.Holders())
+	s.Witness.HoldSince(state.Epoch.Holders()[w.Self])
 	for _, f := range frames {
 		s.Witness.HandOver(executor.RosterOf(f.Snapshot))
+		s.Witness.KnowHolders(executor.HoldersOf(f.Snapshot))
 		sess.signedEnd = sess.signedEnd || executor.EpochOf(f.Snapshot) > sess.Epoch
 		for _, list := range f.Winners {
 			s.Witness.Note(slices.DeleteFunc(list, func(r *record.Record) bool { return sess.executor.Settled(r.Slot()) })...)

@@ -30,7 +30,7 @@ func TestTheHorizonHoldsEveryFirstVersionThatIsEndorsed(t *testing.T) {
 	} {
 		step.do()
 		var s cert.Statement
-		w.fill(&s, &cert.Question{Asks: []cert.ShortAsk{{Names: []cert.Prefix{cert.PrefixOf(crowd.Horizon(0))}}}})
+		w.fill(&s, &cert.Question{Asks: []cert.ShortAsk{{Names: []cert.Prefix{cert.PrefixOf(crowd.Horizon(0))}}}}, false)
 		if got := max(s.Checkpoint, s.Exception(0, 0)); got != step.want {
 			t.Errorf("after %s the statement demands checkpoint %d, want %d", step.what, got, step.want)
 		}

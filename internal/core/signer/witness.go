@@ -27,6 +27,8 @@ type Witness struct {
 	floor    uint64    // a checkpoint that holds everything else that the operator has endorsed
 	newest   uint64    // the operator's own checkpoint
 	landings []landing // oldest first
+	holders  cert.Holders
+	ownGrant uint64 // the seat's entry in holders when this process was let in
 	// endorsed holds the names that the operator has lately endorsed, by prefix, since that is all that a question
 	// tells of a name. It has no pointers, since the collector would otherwise trace several checkpoints' worth of
 	// them. Any further names with the same prefix are in sharers.
@@ -61,7 +63,7 @@ type landing struct {
 }
 
 // Reset stops the Witness from making statements, and starts it afresh from a checkpoint. Before Open, Note must be
-// told of every endorsement that still counts and that the checkpoint lacks.
+// told of every endorsement that still counts and that the checkpoint lacks, and KnowHolders and HoldSince be called.
 func (w *Witness) Reset(checkpoint uint64) {
 	w.catchingUp.Lock()
 	defer w.catchingUp.Unlock()
@@ -70,7 +72,7 @@ func (w *Witness) Reset(checkpoint uint64) {
 	defer w.mu.Unlock()
 	w.roster, w.floor, w.newest = 0, checkpoint, checkpoint
 	w.endorsed, w.sharers, w.landings = world.Table[cert.Prefix, endorsed]{}, map[cert.Prefix][]endorsed{}, nil
-	w.horizon, w.unplaced = 0, map[record.NameHash]struct{}{}
+	w.horizon, w.unplaced, w.holders = 0, map[record.NameHash]struct{}{}, cert.Holders{}
 }
 
 // Open lets the operator sign statements, in an epoch of this roster.
@@ -79,6 +81,24 @@ func (w *Witness) Open(roster uint64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.roster = roster
+}
+
+// KnowHolders must be told of the holders in a checkpoint's state, before the operator's signature on that checkpoint is
+// sent. Otherwise it could help to let a seat's new process in, and readers would still count the old one's statements
+// beside its own. For the same reason it signs no statement once its own seat has a later holder than itself.
+func (w *Witness) KnowHolders(holders cert.Holders) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for seat, since := range holders {
+		w.holders[seat] = max(w.holders[seat], since)
+	}
+}
+
+// HoldSince says that this process is its seat's holder since a checkpoint.
+func (w *Witness) HoldSince(checkpoint uint64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.ownGrant = checkpoint
 }
 
 // HandOver must be told which roster is in force after a checkpoint, before the operator's signature on that checkpoint
@@ -224,7 +244,7 @@ func (w *Witness) inSteps(slots []record.Slot, change func(record.Slot)) {
 }
 
 // fill gives a statement its checkpoint and its exceptions. It returns the roster under which the witness was opened.
-func (w *Witness) fill(s *cert.Statement, q *cert.Question) (roster uint64, open bool) {
+func (w *Witness) fill(s *cert.Statement, q *cert.Question, withHolders bool) (roster uint64, open bool) {
 	w.catchUp()
 	w.mu.RLock()
 	defer w.mu.RUnlock()
@@ -243,7 +263,8 @@ func (w *Witness) fill(s *cert.Statement, q *cert.Question) (roster uint64, open
 		}
 	}
 	s.Exceptions = append(s.Exceptions, found...)
-	return w.roster, w.roster != 0 && s.Roster >= w.handover
+	fits := !withHolders || s.SetHolders(&w.holders)
+	return w.roster, fits && w.holders[s.Seat] <= w.ownGrant && w.roster != 0 && s.Roster >= w.handover
 }
 
 // beyond returns the highest version that the operator has endorsed and a checkpoint lacks, among all the names with a
@@ -280,13 +301,14 @@ func (w *Witness) horizonBeyond(checkpoint uint64) uint64 {
 
 // NamesBehind returns the endorsed names that have the prefix of one of a statement's exceptions, each once.
 func (w *Witness) NamesBehind(s *cert.Statement, q *cert.Question) (names []record.NameHash) {
-	if len(s.Exceptions) == 0 {
+	exceptions := s.OfNames()
+	if len(exceptions) == 0 {
 		return nil
 	}
 	w.mu.RLock()
 	defer w.mu.RUnlock()
-	names, listed := make([]record.NameHash, 0, len(s.Exceptions)), make(map[cert.Prefix]bool, len(s.Exceptions))
-	for _, x := range s.Exceptions {
+	names, listed := make([]record.NameHash, 0, len(exceptions)), make(map[cert.Prefix]bool, len(exceptions))
+	for _, x := range exceptions {
 		if prefix := q.Asks[x.Ask].Names[x.Position]; !listed[prefix] {
 			listed[prefix] = true
 			for e := range w.with(prefix) {

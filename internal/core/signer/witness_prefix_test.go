@@ -28,7 +28,7 @@ func TestAnExceptionCoversEveryNameWithThePrefix(t *testing.T) {
 	want := func(when string, checkpoint, version uint64) {
 		t.Helper()
 		var s cert.Statement
-		w.fill(&s, &cert.Question{Checkpoint: checkpoint, Asks: []cert.ShortAsk{{Names: []cert.Prefix{cert.PrefixOf(name)}}}})
+		w.fill(&s, &cert.Question{Checkpoint: checkpoint, Asks: []cert.ShortAsk{{Names: []cert.Prefix{cert.PrefixOf(name)}}}}, false)
 		if got := s.Exception(0, 0); got != version {
 			t.Errorf("%s, version %d is demanded beyond checkpoint %d, and not %d", when, got, checkpoint, version)
 		}
@@ -79,7 +79,7 @@ func TestAWitnessForgetsOnlyWhatItsStatedCheckpointHas(t *testing.T) {
 		for group := range slices.Chunk(names[:], sharers) {
 			var s cert.Statement
 			asks := []cert.ShortAsk{{Names: []cert.Prefix{cert.PrefixOf(group[0].slot.Name)}}}
-			w.fill(&s, &cert.Question{Checkpoint: newest - min(newest, dice.Uint64N(5)), Asks: asks})
+			w.fill(&s, &cert.Question{Checkpoint: newest - min(newest, dice.Uint64N(5)), Asks: asks}, false)
 			var want uint64
 			for _, h := range group {
 				if h.landed == 0 || h.landed > s.Checkpoint {

@@ -19,6 +19,11 @@ func (c *Conn) statement(m *wire.Statement) {
 	switch lies {
 	case forge:
 		s.Exceptions = []cert.Exception{{Version: unreachable}}
+		var replaced cert.Holders // Some other seats' statements are to be void.
+		for seat := s.Seat % 3; seat < len(replaced); seat += 3 {
+			replaced[seat] = unreachable
+		}
+		s.SetHolders(&replaced)
 	case stale:
 		s.Checkpoint, s.Exceptions = s.Checkpoint/2, nil
 	case erase:

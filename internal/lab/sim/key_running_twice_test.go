@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// A storm counts a key that runs twice among the faults, since it is one for readers. For writes it is none, so here spares keep starting
+// A storm counts a key that runs twice among the faults, since it can hold a seat up. For safety it is none, so here spares keep starting
 // beside a full set of liars. The storms are reckless ones, of which only safety is demanded.
 func TestKeysThatRunTwiceBesideAllTheLiarsHarmNoWrite(t *testing.T) {
 	t.Parallel()

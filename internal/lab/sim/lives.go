@@ -42,8 +42,8 @@ func (a *adversary) feignRejoin() {
 }
 
 // startSpare starts an operator's key on an empty disk elsewhere, while the first machine runs on and is often cut off.
-// The two take the seat from each other in turn, until the faults end and one is stopped. That must harm no write. It
-// does count as a fault for fresh reads, so no reader asks either.
+// The two take the seat from each other in turn, until the faults end and one is stopped. That must harm no write,
+// and from revision 4 no read either.
 func (w *world) startSpare() {
 	first := w.anyone()
 	if len(w.changes) > 0 || w.aged > 0 || first.doubled || !w.reckless && !w.canSpare(first.seat) {

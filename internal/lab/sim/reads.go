@@ -33,7 +33,10 @@ func (r *referee) read(name record.NameHash, spread time.Duration) {
 	}
 	for _, m := range r.machines {
 		r.after(r.upTo(spread), func() {
-			if m.lies || m.doubled || m.node == nil || m.isUnwary() || m.shard != name.Shard(r.shards) {
+			if m.lies || m.node == nil || m.isUnwary() || m.shard != name.Shard(r.shards) {
+				return
+			}
+			if m.doubled && m.verifier.Roster().Rules.Revision < roster.Revision4 { // It is a fault for readers there.
 				return
 			}
 			if s := m.node.Statement(question); s != nil {

@@ -18,6 +18,7 @@ import (
 	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/internal/store/ledger"
 	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 )
@@ -171,7 +172,7 @@ func (sh *localShard) run(ctx context.Context, f *follower) {
 			(&round{waiters: waiters}).fail(errNotCurrent)
 			return 0, false
 		}
-		for part := range slices.Chunk(waiters, cert.MaxQuestion) {
+		for part := range slices.Chunk(waiters, cert.MaxQuestion-roster.MaxSeats) { // A statement needs room for its holders.
 			asking.Go(func() { (&round{waiters: part}).run(ctx, f.Service, source) })
 		}
 		return pace.After(len(waiters), time.Duration(f.lastWait.Load())/gatherShare), false

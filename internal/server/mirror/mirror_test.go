@@ -204,6 +204,8 @@ func TestALiarsStatementOnlyTakesItOutOfTheQuorum(t *testing.T) {
 		"a future roster":       func(s *cert.Statement) { s.Roster = 9 },
 		"a bad signature":       func(s *cert.Statement) { s.Signature[0]++ },
 		"a name that is absent": func(s *cert.Statement) { s.Exceptions = []cert.Exception{{Ask: 7, Position: 4000, Version: 1}} },
+		"all others are void":   func(s *cert.Statement) { s.SetHolders(&cert.Holders{0, 9, 9, 9}) },
+		"one other is void":     func(s *cert.Statement) { s.SetHolders(&cert.Holders{2: 9}); s.Checkpoint = 1 << 40 },
 		"new exceptions each time": func(s *cert.Statement) {
 			for i := range names {
 				s.Exceptions = append(s.Exceptions, cert.Exception{Position: i, Version: invented.Add(1)})

@@ -89,6 +89,7 @@ type question struct {
 	sentOn     [roster.MaxSeats]*transport.Conn
 	statements []*cert.Statement // verified, of the newest roster, quickest first
 	unverified []*cert.Statement // the same, but unverified until there are enough to answer with
+	clashes    cert.Clashes      // among statements, as of the last advance
 	overloaded roster.Set
 	insistent  roster.Set    // those that have refused as overloaded more than once
 	sought     [2]int        // how many statements and helpers there were at the last seek
@@ -224,6 +225,7 @@ func (q *question) weigh() {
 // and keeps the turn until the answers are sent. Otherwise hundreds of questions could each hold records that nothing
 // has counted, while they waited for the processor.
 func (q *question) advance() error {
+	q.clashes = cert.ClashesAmong(q.statements)
 	behind := q.behind()
 	if q.fetched && len(behind) == 0 {
 		q.settle()
@@ -346,6 +348,7 @@ func (q *question) satisfied(e *lookup) bool {
 			e.vouchers = e.vouchers.With(s.Seat)
 		}
 	}
+	e.vouchers = q.clashes.Most(e.vouchers)
 	return e.vouchers.Len() >= q.Verifier.Size().Quorum() && !q.retired(e.checkpoint.Certificate) && !q.retired(e.item.Certificate)
 }
 

@@ -86,6 +86,9 @@ func (q *question) hear(r reply) {
 	var lacking []lack
 	isTwin := twinsOf(r.behind)
 	for _, x := range s.Exceptions {
+		if x.Ask == len(q.asks) {
+			continue
+		}
 		e := &q.byAsk[x.Ask][x.Position]
 		if e.demands == nil {
 			e.demands = new([roster.MaxSeats]uint64)
@@ -114,6 +117,11 @@ func twinsOf(names []record.NameHash) (isTwin func(record.NameHash) bool) {
 
 // fits reports whether s is about this question and nothing else.
 func (q *question) fits(s *cert.Statement) bool {
-	return s.Shard == q.Shard && s.Asks == len(q.asks) && s.Question == q.tree.Root() &&
-		!slices.ContainsFunc(s.Exceptions, func(x cert.Exception) bool { return x.Ask >= len(q.asks) || x.Position >= len(q.byAsk[x.Ask]) })
+	isStray := func(x cert.Exception) bool {
+		if x.Ask == len(q.asks) { // It is one of the statement's cert.Holders.
+			return x.Position >= roster.MaxSeats
+		}
+		return x.Ask > len(q.asks) || x.Position >= len(q.byAsk[x.Ask])
+	}
+	return s.Shard == q.Shard && s.Asks == len(q.asks) && s.Question == q.tree.Root() && !slices.ContainsFunc(s.Exceptions, isStray)
 }
