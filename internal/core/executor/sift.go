@@ -5,7 +5,6 @@ import (
 
 	"github.com/ark-registry/ark/internal/core/signer"
 	"github.com/ark-registry/ark/internal/parallel"
-	"github.com/ark-registry/ark/record"
 )
 
 // Sift readies the frames from which a session begins. It takes out the winners and marks of slots that are settled, and hashes the bundles.
@@ -14,13 +13,10 @@ import (
 // so long that it had to resume again. Nothing else can go on meanwhile, so this takes every core.
 func (ex *Executor) Sift(frames []*signer.Frame) {
 	const many = 100
-	settled := func(r *record.Record) bool { return ex.Settled(r.Slot()) }
 	parallel.For(len(frames), len(frames) > many, func(i int) {
 		frame := frames[i]
-		for at, list := range frame.Winners {
-			frame.Winners[at] = slices.DeleteFunc(list, settled)
-		}
-		frame.Marks = slices.DeleteFunc(frame.Marks, func(m signer.Mark) bool { return settled(m.Record) })
+		frame.Won = slices.DeleteFunc(frame.Won, ex.Settled)
+		frame.Marks = slices.DeleteFunc(frame.Marks, func(m signer.Mark) bool { return ex.Settled(m.Record.Slot()) })
 		for _, b := range frame.Bundles {
 			b.Key()
 		}

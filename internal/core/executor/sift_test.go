@@ -18,12 +18,12 @@ func TestSiftingKeepsAllThatIsNotSettled(t *testing.T) {
 	}
 	var frames []*signer.Frame
 	for range 500 {
-		frames = append(frames, &signer.Frame{Winners: [][]*record.Record{{saved, open}}, Marks: []signer.Mark{{Record: saved}, mark}})
+		frames = append(frames, &signer.Frame{Won: []record.Slot{saved.Slot(), open.Slot()}, Marks: []signer.Mark{{Record: saved}, mark}})
 	}
 	New(l.Session, l.Signer, nil, l.State).Sift(frames)
 	for i, f := range frames {
-		if !slices.Equal(f.Winners[0], []*record.Record{open}) || !slices.Equal(f.Marks, []signer.Mark{mark}) {
-			t.Fatalf("frame %d is left with %d winners and %d marks, or with the wrong ones", i, len(f.Winners[0]), len(f.Marks))
+		if !slices.Equal(f.Won, []record.Slot{open.Slot()}) || !slices.Equal(f.Marks, []signer.Mark{mark}) {
+			t.Fatalf("frame %d is left with %d winners and %d marks, or with the wrong ones", i, len(f.Won), len(f.Marks))
 		}
 	}
 }

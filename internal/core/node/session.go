@@ -109,9 +109,7 @@ func (n *Node) begin(state *executor.State, current *roster.Roster) {
 		s.Witness.HandOver(executor.RosterOf(f.Snapshot))
 		s.Witness.KnowHolders(executor.HoldersOf(f.Snapshot))
 		sess.signedEnd = sess.signedEnd || executor.EpochOf(f.Snapshot) > sess.Epoch
-		for _, list := range f.Winners {
-			s.Witness.Note(slices.DeleteFunc(list, func(r *record.Record) bool { return sess.executor.Settled(r.Slot()) })...)
-		}
+		s.Witness.Recall(f.Won)
 		if f.Batch != nil {
 			sess.hearOwn(f)
 		}

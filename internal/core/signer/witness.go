@@ -55,6 +55,7 @@ type endorsed struct {
 type note struct {
 	checkpoint uint64
 	records    []*record.Record
+	slots      []record.Slot // of further records
 }
 
 type landing struct {
@@ -124,7 +125,14 @@ func (w *Witness) Note(records ...*record.Record) { w.NoteWinners(0, records) }
 func (w *Witness) NoteWinners(checkpoint uint64, records []*record.Record) {
 	w.noting.Lock()
 	defer w.noting.Unlock()
-	w.notes = append(w.notes, note{checkpoint, records})
+	w.notes = append(w.notes, note{checkpoint: checkpoint, records: records})
+}
+
+// Recall is Note for the slots of the winners that the operator had endorsed before its session began.
+func (w *Witness) Recall(slots []record.Slot) {
+	w.noting.Lock()
+	defer w.noting.Unlock()
+	w.notes = append(w.notes, note{slots: slots})
 }
 
 func (w *Witness) takeNotes() []note {
@@ -138,9 +146,9 @@ func (w *Witness) catchUp() {
 	w.catchingUp.Lock()
 	defer w.catchingUp.Unlock()
 	for _, n := range w.takeNotes() {
-		slots := make([]record.Slot, len(n.records))
-		for i, r := range n.records {
-			slots[i] = r.Slot()
+		slots := slices.Grow(n.slots, len(n.records))
+		for _, r := range n.records {
+			slots = append(slots, r.Slot())
 		}
 		w.inSteps(slots, func(slot record.Slot) {
 			if slot.Version == 1 && n.checkpoint == 0 {
