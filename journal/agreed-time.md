@@ -6,6 +6,8 @@
 
 The time never goes back, except where the roster changes. Four liars and three wrong clocks could otherwise put it a century ahead for good.
 
+Revision 4 [leaves absent operators out of the median](dates-beside-liars.md).
+
 ## The upgrade
 
 An upgraded operator folds its last stored blocks again, and some of their winners are already certified. So a new rule must not apply to them. A liar could have put a request to rejoin there which the old rule ignored and the new one accepts. Its early `done` would then count, the epoch would end a few blocks sooner, and certified claims would be dropped.

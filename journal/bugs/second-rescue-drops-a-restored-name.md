@@ -6,6 +6,10 @@
 
 **The cause.** A page does not prove that a frozen record's certificate was brought, so the plan rightly left that record out. But the versions after it were only in pages too, and so were not at stake.
 
-**The fix.** The plan lists the slot, and freezes whatever the pages have of a name that is still frozen. The owner renews once more.
+**The first fix.** The plan listed the slot, and froze whatever the pages had of the name. That went when plans ceased to freeze anything, and its test went with it, so the bug came back.
 
-**The test.** `TestASecondRescueFreezesWhatWasSavedAfterARestoredWrite`, in internal/server/rescue.
+**The fix.** A plan lists every record that it has only on a party's word or in a page, and that it cannot carry because its slot is frozen or the version before is missing. It still does not carry them, since a liar's page would then thaw a slot. The slot stays frozen, so nobody else can take it, and the owner puts the versions back with `ark renew`.
+
+**The cost.** Liars can add lines to that list, but only where the plan takes their word anyway.
+
+**The test.** `TestASecondRescueListsWhatFollowedAThawedWrite`, in internal/server/rescue.
