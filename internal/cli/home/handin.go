@@ -2,6 +2,7 @@ package home
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -11,14 +12,14 @@ import (
 	"github.com/ark-registry/ark/internal/cli/shell"
 	"github.com/ark-registry/ark/internal/pace"
 	"github.com/ark-registry/ark/internal/parallel"
-	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/internal/store/bills"
 )
 
 // The home's certificates may be the last proof of a write, if its signers have lost their disks. So a command or
 // gateway that finds the registry silent offers them to any operator that has halted for a rescue.
 
 const (
-	// haltWatch is how often a gateway checks that the registry answers. A halted operator listens for 10 s by default.
+	// haltWatch is how often a gateway checks that every shard answers. A halted operator listens for 10 s by default.
 	haltWatch = 1500 * time.Millisecond
 	// handInTime bounds one round of handing in, so that a slow operator cannot delay the next round for the others.
 	handInTime = 30 * time.Second
@@ -32,12 +33,17 @@ const (
 // HandInOnHalt watches for a halt until stop is called. It is for a gateway that keeps its certificates in the home.
 func (h *Home) HandInOnHalt(ctx context.Context, c *client.Client) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
+	// Each shard halts by itself, so each is asked for a name. No owner can hold up a lookup of the bills.
+	probes := make([]string, c.Verifier().Shards())
+	for shard := range probes {
+		probes[shard] = bills.Name(shard, len(probes))
+	}
 	var watcher sync.WaitGroup
 	watcher.Go(func() {
 		for pace.Sleep(ctx, haltWatch) {
 			brief, cancel := context.WithTimeout(ctx, haltWatch)
-			_, err := c.Lookup(brief, record.RosterName)
-			if cancel(); err != nil {
+			_, errs := c.LookupAll(brief, probes, haltWatch)
+			if cancel(); errors.Join(errs...) != nil {
 				h.handIn(ctx, c)
 			}
 		}
