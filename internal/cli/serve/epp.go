@@ -169,6 +169,7 @@ func (a *App) epp(ctx context.Context, f eppFlags) error {
 			server, err := epp.Open(epp.Config{
 				Client: c, Key: keys[0], Dir: dir, Certificate: certificate.Current, Sessions: f.sessions, Timeout: a.Timeout, Log: s.log, Metrics: s.metrics,
 				Copy: second, RandomCodes: f.randomCodes, ShowCodes: f.showCodes, Keep: keep,
+				BeforeRescue: a.BeforeRescue(c.Verifier()),
 			})
 			if err != nil {
 				return explain(err)
