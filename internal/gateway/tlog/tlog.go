@@ -126,20 +126,26 @@ func (p *Publisher) publish(life context.Context, number int) error {
 		return err
 	}
 	s := &p.shards[number]
-	lines := make([][]byte, len(s.witnesses))
+	signatures, errs := make([][]note.Signature, len(s.witnesses)), make([]error, len(s.witnesses))
 	var asking sync.WaitGroup
 	for i, w := range s.witnesses {
-		asking.Go(func() {
-			var err error
-			lines[i], err = w.countersign(ctx, p.Registry, &k.Checkpoint, signed)
-			if life.Err() == nil && w.isNews(err) {
-				p.Log.Warn("a witness does not countersign", "witness", w.url, "log", signer.Name(), "err", err)
-			}
-		})
+		asking.Go(func() { signatures[i], errs[i] = w.countersign(ctx, p.Registry, &k.Checkpoint, signed) })
 	}
 	asking.Wait()
-	for _, line := range lines {
-		signed = append(signed, line...)
+	for i, w := range s.witnesses {
+		err := errs[i]
+		if err == nil {
+			err = w.checkKeys(signer, s.witnesses)
+		}
+		if life.Err() == nil && w.isNews(err) {
+			p.Log.Warn("a witness does not countersign", "witness", w.url, "log", signer.Name(), "err", err)
+		}
+		if err != nil {
+			continue
+		}
+		for _, signature := range signatures[i] {
+			signed = fmt.Appendf(signed, "— %s %s\n", signature.Name, signature.Base64)
+		}
 	}
 	s.signed.Store(&signed)
 	return nil
