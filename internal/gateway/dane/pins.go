@@ -1,6 +1,7 @@
 package dane
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"crypto/x509"
 	"encoding/pem"
@@ -50,7 +51,7 @@ func (s *Site) isPinned(usage uint8, c *x509.Certificate) bool {
 }
 
 // Pin returns the value of the TLSA record for the key in a file, as in "3 1 1 2bb1…". The file is a certificate in PEM or DER, or a
-// signing request or a public key in PEM. Of several certificates the first counts, as it does for a web server.
+// signing request or a public key in PEM. Of a chain the server's certificate counts, in whatever order it stands.
 func Pin(file []byte) (string, error) {
 	key, err := publicKeyIn(file)
 	if err != nil {
@@ -61,8 +62,9 @@ func Pin(file []byte) (string, error) {
 
 func publicKeyIn(file []byte) ([]byte, error) {
 	if c, err := x509.ParseCertificate(file); err == nil {
-		return c.RawSubjectPublicKeyInfo, nil
+		return serversKeyIn([]*x509.Certificate{c})
 	}
+	var chain []*x509.Certificate
 	// Decode each PEM block by itself. The library skips a damaged block, and the next one in a chain is the
 	// authority's, which would be pinned by mistake.
 	const begin = "-----BEGIN "
@@ -72,12 +74,13 @@ func publicKeyIn(file []byte) ([]byte, error) {
 		switch {
 		case block == nil:
 			return nil, errors.New("it is damaged or cut short after a line that begins with -----BEGIN")
-		case block.Type == "CERTIFICATE":
+		case strings.HasSuffix(block.Type, "CERTIFICATE"):
 			c, err := x509.ParseCertificate(block.Bytes)
 			if err != nil {
-				return nil, fmt.Errorf("its certificate cannot be read: %w", err)
+				return nil, fmt.Errorf("its %s cannot be read: %w", strings.ToLower(block.Type), err)
 			}
-			return c.RawSubjectPublicKeyInfo, nil
+			chain = append(chain, c)
+		case len(chain) > 0:
 		case strings.HasSuffix(block.Type, "CERTIFICATE REQUEST"):
 			request, err := x509.ParseCertificateRequest(block.Bytes)
 			if err != nil {
@@ -91,7 +94,38 @@ func publicKeyIn(file []byte) ([]byte, error) {
 			problem = errors.New("it has a private key, and no certificate. Give the certificate that goes with that key")
 		}
 	}
-	return nil, problem
+	if len(chain) == 0 {
+		return nil, problem
+	}
+	return serversKeyIn(chain)
+}
+
+// maxChain bounds the certificates of a file, each of which is checked against all the others.
+const maxChain = 16
+
+// serversKeyIn returns the key of the first certificate that has signed no other and is not an authority's. Some programs
+// write a chain with the authority first, and no server can show that it has the authority's key.
+func serversKeyIn(chain []*x509.Certificate) ([]byte, error) {
+	if len(chain) > maxChain {
+		return nil, fmt.Errorf("it has %d certificates. Give only your web server's", len(chain))
+	}
+	isAuthority := func(c *x509.Certificate) bool { return c.IsCA }
+	for _, c := range append(slices.DeleteFunc(slices.Clone(chain), isAuthority), chain...) {
+		hasSigned := func(other *x509.Certificate) bool {
+			return !bytes.Equal(other.RawSubjectPublicKeyInfo, c.RawSubjectPublicKeyInfo) &&
+				c.CheckSignature(other.SignatureAlgorithm, other.RawTBSCertificate, other.Signature) == nil
+		}
+		if !isOnlyForSigning(c) && !slices.ContainsFunc(chain, hasSigned) {
+			return c.RawSubjectPublicKeyInfo, nil
+		}
+	}
+	return nil, fmt.Errorf("it has only an authority's certificate, for %q. Give your web server's own", chain[0].Subject)
+}
+
+// isOnlyForSigning needs more than IsCA, which OpenSSL sets in a server's self-signed certificate too.
+func isOnlyForSigning(c *x509.Certificate) bool {
+	namesHost := len(c.DNSNames) > 0 || strings.HasSuffix(c.Subject.CommonName, ".ark")
+	return c.IsCA && !namesHost && (c.KeyUsage&x509.KeyUsageCertSign != 0 || !bytes.Equal(c.RawIssuer, c.RawSubject))
 }
 
 // trimmedLines drops the blank lines and the spaces that pasting adds, whatever the line ends are.
