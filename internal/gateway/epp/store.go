@@ -50,6 +50,7 @@ const (
 type store struct {
 	db, copy          *pebble.DB // see copy.go
 	run               run
+	notice            string // of a database that the start has replaced, or ""
 	mu                sync.Mutex
 	committed, synced atomic.Uint64 // counts of transactions
 	onFailure         func(error)   // may be nil
