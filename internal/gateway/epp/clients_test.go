@@ -63,8 +63,13 @@ func TestAListedCertificateNeedsNoListedAuthority(t *testing.T) {
 	config.Certificates = []tls.Certificate{listed}
 	must(epptest.Session{Conn: must(tls.Dial("tcp", r.Addr, config))}.Receive())
 
+	trusted := pem.EncodeToMemory(&pem.Block{Type: "TRUSTED CERTIFICATE", Bytes: listed.Leaf.Raw})
+	r.restart(func() { must(0, os.WriteFile(path, append(own, trusted...), 0o600)) })
+	must(epptest.Session{Conn: must(tls.Dial("tcp", r.Addr, config))}.Receive())
+
 	r.stop()
-	for _, unusable := range [][]byte{text[:len(text)/2], pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: []byte("?")})} {
+	withUses := pem.EncodeToMemory(&pem.Block{Type: "TRUSTED CERTIFICATE", Bytes: append(listed.Leaf.Raw, 0x30, 0)})
+	for _, unusable := range [][]byte{text[:len(text)/2], trusted[:len(text)/2], withUses, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: []byte("?")})} {
 		must(0, os.WriteFile(path, append(own, unusable...), 0o600))
 		if _, err := epp.Open(r.cfg); err == nil || !strings.Contains(err.Error(), path) {
 			t.Errorf("with %q the gateway opens with %v", unusable, err)

@@ -15,9 +15,11 @@ import (
 type command struct {
 	*session
 	*document
-	ctx context.Context
-	now time.Time
-	id  transaction
+	ctx      context.Context
+	cancel   context.CancelFunc // of ctx
+	hasFeeds bool               // awaitFeeds has succeeded
+	now      time.Time
+	id       transaction
 	// fingerprint identifies the command, so that one which is sent again can be recognised. It is zero if the command
 	// has no clTRID.
 	fingerprint record.Digest

@@ -1,6 +1,7 @@
 package epp
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -85,11 +86,19 @@ func (c *command) showDomain() (*reply, error) {
 		return nil, err
 	}
 	v, pending, err := c.query(name)
-	if err == nil && pending == nil && c.lacksCode(v.domain) {
-		if err := c.drawCode(name); err != nil {
-			return nil, fmt.Errorf("%s could not be given a transfer code: %w", name, err)
+	lacking := ""
+	// A password is checked against the name as it is, and a command that is refused must have changed nothing.
+	if err == nil && pending == nil && code == "" && c.lacksCode(v.domain) {
+		began, unsaved := c.drawCode(name)
+		if unsaved != nil && !began {
+			return nil, fmt.Errorf("%s could not be given a transfer code: %w", name, unsaved)
 		}
-		v, pending, err = c.query(name)
+		// The write may be saved whatever fails from here on, so the reply is then of the name as it was before.
+		if newer, stillPending, unread := c.query(name); unread == nil {
+			v, pending = newer, stillPending
+		} else {
+			lacking = "the transfer code is not ready yet, so ask again"
+		}
 	}
 	if err != nil {
 		return nil, err
@@ -138,7 +147,7 @@ func (c *command) showDomain() (*reply, error) {
 	detail, hold := c.lapseNotice(v.domain)
 	statuses := append(v.serverStatuses(pending, hold), pending.domainStatus())
 	r := c.domainInfo(v.domain, certified, c.account.ID, hosts, statuses...)
-	r.Detail = detail
+	r.Detail = cmp.Or(lacking, detail)
 	return r, nil
 }
 

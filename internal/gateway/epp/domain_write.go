@@ -26,13 +26,13 @@ type parts struct {
 	ds       []ds
 }
 
-func readParts(f, secDNS *field) parts {
+func readParts(f, secDNS *field, hostName func(*field) string) parts {
 	p := parts{ds: readDS(secDNS)}
 	for _, h := range f.maybe("ns").all("hostObj") {
-		p.servers = append(p.servers, server{name: h.hostName(), isObject: true})
+		p.servers = append(p.servers, server{name: hostName(h), isObject: true})
 	}
 	for _, h := range f.maybe("ns").all("hostAttr") {
-		p.servers = append(p.servers, server{name: h.one("hostName").hostName(), addresses: each(h.all("hostAddr"), (*field).address)})
+		p.servers = append(p.servers, server{name: hostName(h.one("hostName")), addresses: each(h.all("hostAddr"), (*field).address)})
 	}
 	p.contacts = each(f.all("contact"), func(f *field) role {
 		if f.attr("type") == "" {
@@ -135,7 +135,7 @@ func (d *domain) hostsNotIn(other *domain) []string {
 }
 
 func (c *command) createDomain() (*reply, error) {
-	name, added := c.object.one("name").domainName(), readParts(c.object, c.extension.maybeIn(secDNSSpace, "create"))
+	name, added := c.object.one("name").domainName(), readParts(c.object, c.extension.maybeIn(secDNSSpace, "create"), (*field).hostName)
 	registrant := c.object.maybe("registrant").text(0, 16)
 	code, _ := readCode(c.object, name)
 	expires, notice := c.now.AddDate(0, c.object.maybe("period").months(12), 0), c.reviewGlue(added.addresses())
@@ -182,7 +182,8 @@ func (c *command) createDomain() (*reply, error) {
 func (c *command) updateDomain() (*reply, error) {
 	name, secDNS := c.object.one("name").domainName(), c.extension.maybeIn(secDNSSpace, "update")
 	add, rem, chg := c.object.maybe("add"), c.object.maybe("rem"), c.object.maybe("chg")
-	added, removed, statuses := readParts(add, secDNS.maybe("add")), readParts(rem, secDNS.maybe("rem")), c.readStatusEdit(domainStatuses)
+	added := readParts(add, secDNS.maybe("add"), (*field).hostName)
+	removed, statuses := readParts(rem, secDNS.maybe("rem"), (*field).heldHostName), c.readStatusEdit(domainStatuses)
 	refuseSignatureLife(secDNS.maybe("chg"))
 	allDS := secDNS.maybe("rem").maybe("all")
 	if allDS.present && !slices.Contains(booleans, allDS.token()) {

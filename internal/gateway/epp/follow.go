@@ -2,11 +2,13 @@ package epp
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/ark-registry/ark/client"
 )
@@ -14,52 +16,71 @@ import (
 // followedAtOnce is how many names the follower takes at a time, in one transaction or from the registry.
 const followedAtOnce = 512
 
-// feedLag is how long an update, which is saved ahead of the log, usually takes to reach the feed.
-const feedLag = 3 * time.Second
-
 // follow reads a shard's feed of changes for as long as the server runs. It only notes in the store which names need
 // attention, for news.go and sightings.go, so no slow name can hold it up.
 func (s *Server) follow(sh *shard) {
-	settle := sync.OnceFunc(func() { close(sh.settled) })
-	for started, failing := time.Now(), false; s.life.Err() == nil; {
-		began := time.Now()
-		more, err := s.followOnce(sh)
+	for failing := false; s.life.Err() == nil; {
+		more, err := s.followOnce(s.life, sh)
 		if err != nil && !failing && s.life.Err() == nil {
 			s.cfg.Log.Warn("the feed of changes cannot be followed, so messages will be late", "shard", sh.number, "err", err)
 		}
-		if failing = err != nil; more && !failing {
-			continue
-		} else if failing || began.Sub(started) >= feedLag {
-			settle()
+		if failing = err != nil; !more || failing {
+			s.rest()
 		}
-		s.rest()
 	}
 }
 
-// awaitFeeds makes a command that comes just after the start wait until the gateway has caught up, since a new or old
-// store knows few of the registrar's names. It does not wait for a shard that cannot be read.
+// idleCheckpoint is a little more than the time between an idle shard's checkpoints.
+const idleCheckpoint = 6 * time.Second
+
+// awaitFeeds returns once the store has every write that was saved before the command, in any shard. The command's
+// time then begins afresh, since most of this wait is no fault of the registry's.
+//
+// It fails if a shard cannot show that, since a name there may depend on what the command is about to remove. A lapse
+// cannot be undone, and the command can be sent again.
 func (c *command) awaitFeeds() error {
-	for _, sh := range c.shards {
-		select {
-		case <-sh.settled:
-		case <-c.ctx.Done():
-			return fmt.Errorf("the gateway has yet to read the changes in shard %d, where a name may depend on this one", sh.number)
-		}
+	if c.hasFeeds {
+		return nil
 	}
+	waiting, cancel := context.WithTimeout(c.life, c.cfg.Timeout+idleCheckpoint)
+	defer cancel()
+	feeds, waiting := errgroup.WithContext(waiting)
+	for _, sh := range c.shards {
+		feeds.Go(func() error {
+			_, err := c.cfg.Client.AwaitCheckpoint(waiting, sh.number)
+			for more := true; more && err == nil; {
+				more, err = c.followOnce(waiting, sh)
+			}
+			if err != nil {
+				return fmt.Errorf("the newest changes in shard %d cannot be read, and a name there may depend on this one: %w", sh.number, err)
+			}
+			return nil
+		})
+	}
+	if err := feeds.Wait(); err != nil {
+		return err
+	}
+	c.cancel()
+	c.ctx, c.cancel = c.limit(c.life)
+	c.hasFeeds = true
 	return nil
 }
 
 // followOnce takes one batch. It moves the cursor only afterwards, so a crash loses no change.
-func (s *Server) followOnce(sh *shard) (more bool, _ error) {
+func (s *Server) followOnce(ctx context.Context, sh *shard) (more bool, _ error) {
+	if err := sh.following.Acquire(ctx, 1); err != nil {
+		return false, err
+	}
+	defer sh.following.Release(1)
 	cursor, err := fetch[client.Cursor](s.store, sh.in(cursors))
 	if err := cmp.Or(err, s.moveComments(sh)); err != nil {
 		return false, err
 	} else if cursor == nil {
 		return true, s.startFollowing(sh)
 	}
-	// Use no timeout, since a command's could be too short for a batch to cross a slow link. The client gives up by
-	// itself when nothing arrives.
-	records, next, err := s.cfg.Client.ChangesIn(s.life, sh.number, *cursor)
+	// The follower has no timeout, since a command's could be too short for a batch to cross a slow link. The client
+	// gives up by itself when nothing arrives.
+	records, next, err := s.cfg.Client.ChangesIn(ctx, sh.number, *cursor)
 	if errors.Is(err, client.ErrCursorLost) {
 		return true, s.startFollowing(sh)
 	} else if next == *cursor {

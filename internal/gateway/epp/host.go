@@ -47,6 +47,16 @@ func (f *field) hostName() string {
 	return name
 }
 
+// heldHostName is hostName for a server that a domain may have already. Other programs can give it one that no command
+// could, such as a name of one label, and a command must be able to remove that.
+func (f *field) heldHostName() string {
+	typed := f.text(1, 255)
+	if name, err := canonicalHost(typed); err == nil {
+		return name
+	}
+	return strings.ToLower(strings.TrimSuffix(typed, "."))
+}
+
 // parentOf returns the last two labels of a host's name.
 func parentOf(host string) string { return zone.Registered(host + ".") }
 

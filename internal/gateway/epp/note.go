@@ -12,6 +12,7 @@ import (
 
 	"github.com/ark-registry/ark/internal/gateway/epp/handover"
 	"github.com/ark-registry/ark/internal/gateway/memo"
+	"github.com/ark-registry/ark/internal/gateway/zone/rrtext"
 	"github.com/ark-registry/ark/internal/owner"
 	"github.com/ark-registry/ark/record"
 )
@@ -106,9 +107,9 @@ func (f facts) isValid() bool {
 		!slices.ContainsFunc(f.Servers, isBadHost) && !slices.ContainsFunc(slices.Concat(slices.Collect(maps.Values(f.Glue))...), isBadAddress)
 }
 
+// isBadHost reports whether a name could not be that of a server in any record.
 func isBadHost(name string) bool {
-	canonical, err := canonicalHost(name)
-	return err != nil || canonical != name
+	return !rrtext.IsPlain(name+".") || !rrtext.IsHost(name+".") || name != strings.ToLower(name)
 }
 
 // learnNote sets the domain's facts from a note. The caller must then call learn, for what is published.

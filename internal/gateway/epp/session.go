@@ -93,8 +93,8 @@ var errNoReply = errors.New("the outcome is unknown")
 // answer carries out the command in a frame, unless the frame has been refused already. The body is nil if there is to be no reply.
 func (s *session) answer(frame []byte, refused error) (body *node, isLast bool) {
 	ctx, cancel := s.limit(s.life)
-	defer cancel()
-	c := &command{session: s, ctx: ctx, now: time.Now(), id: transaction{Server: rand.Text()}}
+	c := &command{session: s, ctx: ctx, cancel: cancel, now: time.Now(), id: transaction{Server: rand.Text()}}
+	defer func() { c.cancel() }()
 	r, err := (*reply)(nil), refused
 	if err == nil {
 		r, err = c.run(frame)

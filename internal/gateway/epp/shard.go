@@ -3,20 +3,22 @@ package epp
 import (
 	"strconv"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/ark-registry/ark/record"
 )
 
 // A shard holds the gateway's work for one shard of the registry. The shards are kept apart, so that one which is down
 // delays no name in another.
 type shard struct {
-	number  int
-	private chan *privateLookup
-	settled chan struct{} // is closed once this run has read the feed to its end, or has failed to
+	number    int
+	private   chan *privateLookup
+	following *semaphore.Weighted // is held by whoever moves the cursor of its feed
 }
 
 func newShards(count int) (shards []*shard) {
 	for number := range count {
-		shards = append(shards, &shard{number: number, private: make(chan *privateLookup), settled: make(chan struct{})})
+		shards = append(shards, &shard{number: number, private: make(chan *privateLookup), following: semaphore.NewWeighted(1)})
 	}
 	return shards
 }

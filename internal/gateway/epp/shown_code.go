@@ -30,16 +30,18 @@ func (s *Server) lacksCode(d *domain) bool {
 }
 
 // drawCode gives a domain a code if it lacks one. It leaves the receipt of the last command that changed the domain as it is.
-func (c *command) drawCode(name string) error {
+// began says that a write has been started, which goes on even after an error.
+func (c *command) drawCode(name string) (began bool, _ error) {
 	turn, err := c.take(c.ctx, name)
 	if err != nil {
-		return err
+		return false, err
 	}
 	w, err := c.beginDrawing(name)
 	if w == nil || w.Change == nil || err != nil {
-		return errors.Join(err, turn.Close())
+		return false, errors.Join(err, turn.Close())
 	}
-	return c.awaitUnasked(c.ctx, turn, w)
+	err = c.awaitUnasked(c.ctx, turn, w)
+	return err == nil || c.ctx.Err() != nil, err
 }
 
 func (c *command) beginDrawing(name string) (*write, error) {

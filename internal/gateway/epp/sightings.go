@@ -50,10 +50,16 @@ func (s *Server) hasServer(ctx context.Context, r *record.Record, server string)
 
 // sightedUser returns a name of the registrar's that has a server in a domain, or "" if the feeds show none. The words are the domain,
 // and perhaps one host in it.
-func (c *command) sightedUser(words ...string) (user string, _ error) {
-	if err := c.awaitFeeds(); err != nil {
+func (c *command) sightedUser(words ...string) (string, error) {
+	if user, err := c.userSightedSoFar(words); user != "" || err != nil || c.hasFeeds {
+		return user, err
+	} else if err := c.awaitFeeds(); err != nil {
 		return "", err
 	}
+	return c.userSightedSoFar(words)
+}
+
+func (c *command) userSightedSoFar(words []string) (user string, _ error) {
 	for count := 1; user == ""; count = followedAtOnce { // The first will usually do.
 		var seen []key
 		versions, err := consult(c.store, func(t *tx) []*uint64 {

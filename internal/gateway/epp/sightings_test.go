@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/gateway/dnstest"
@@ -121,33 +122,85 @@ func besideASecondShard(t *testing.T, deaf *atomic.Bool) *registrar {
 	})
 }
 
-func TestADeleteThatMissesAUserInASilentShardGivesItToNoStranger(t *testing.T) {
+// besideASilentShard returns a gateway that has read both feeds, and then hears nothing from shard 1 until deaf is cleared.
+func besideASilentShard(t *testing.T) (*registrar, *atomic.Bool) {
 	t.Parallel()
-	var deaf atomic.Bool
-	defer deaf.Store(false)
-	r := besideASecondShard(t, &deaf)
-	r.want(1000, domain("create", healthy, ""))
-	r.want(1000, domain("create", cutOff, ""))
-	r.want(1000, domain("create", "blog.ark", ""))
-	r.want(1000, domain("delete", "blog.ark", "")) // The gateway has now read both feeds.
+	deaf := new(atomic.Bool)
+	r := besideASecondShard(t, deaf)
+	r.restart(func() { r.cfg.Timeout = 5 * time.Second })
+	t.Cleanup(func() { deaf.Store(false) })
+	for _, name := range []string{healthy, cutOff, "blog.ark"} {
+		must(r.reader.Claim(t.Context(), name, record.Sole(r.cfg.Key.Public()), nil, r.cfg.Key))
+	}
+	r.want(1000, domain("delete", "blog.ark", ""))
 	deaf.Store(true)
+	return r, deaf
+}
+
+func TestADeleteThatMissesAUserInASilentShardGivesItToNoStranger(t *testing.T) {
+	r, _ := besideASilentShard(t)
 	must(r.reader.Set(t.Context(), r.record(cutOff), []byte("@ NS ns."+healthy+".\n"), r.cfg.Key))
-	r.want(1000, domain("delete", healthy, ""))
+	r.want(2400, domain("delete", healthy, ""))
+	r.wantServed(cutOff, cutOff+". NS ns."+healthy+".")
+
+	must(r.reader.Release(t.Context(), r.record(healthy), r.cfg.Key))
 	stranger := record.GenerateKey()
 	must(r.reader.Claim(t.Context(), healthy, record.Sole(stranger.Public()), []byte("ns A 192.0.2.66\n"), stranger))
 	r.wantServed(cutOff)
 }
 
-func TestAShardThatGoesDownStopsNoDeleteInAnother(t *testing.T) {
-	t.Parallel()
-	var deaf atomic.Bool
-	defer deaf.Store(false)
-	r := besideASecondShard(t, &deaf)
-	r.want(1000, domain("create", healthy, ""))
-	r.want(1000, domain("create", cutOff, ""))
-	r.want(1000, domain("delete", cutOff, ""))
-	deaf.Store(true)
+func TestAShardThatGoesDownPutsOffOnlyTheDeletesInAnother(t *testing.T) {
+	r, deaf := besideASilentShard(t)
+	if said := r.want(2400, domain("delete", healthy, "")).Get("msg"); !strings.Contains(said, "shard 1") {
+		t.Errorf("the reply says %q", said)
+	}
+	r.wantVersion(healthy, 1)
+	r.want(1000, domain("update", healthy, add(servers("a.example.net"))))
+	deaf.Store(false)
+	r.restart(func() { r.cfg.Timeout, r.cfg.Client = time.Minute, r.cluster.Client() })
 	r.want(1000, domain("delete", healthy, ""))
+}
+
+func TestADeleteSeesAnUpdateThatWasSavedJustBeforeIt(t *testing.T) {
+	r := newRegistrar(t)
+	for _, name := range []string{"host.ark", "user.ark", "blog.ark"} {
+		r.want(1000, domain("create", name, ""))
+	}
+	r.want(1000, host("create", "ns.host.ark", "<addr>192.0.2.1</addr>"))
+	r.want(1000, domain("delete", "blog.ark", "")) // The gateway has now read the feed.
+	must(r.reader.Set(t.Context(), r.record("user.ark"), []byte("@ NS ns.host.ark.\n"), r.cfg.Key))
+	r.want(2305, domain("delete", "host.ark", ""))
+}
+
+func TestADeleteSeesAnUpdateThatWasSavedWhileTheLogStoodStill(t *testing.T) {
+	t.Parallel()
+	var stalled atomic.Bool
+	r := join(t, inproc.Start(t, inproc.Options{Wrap: func(*inproc.Cluster, inproc.Server) func(transport.Conn) transport.Conn {
+		return func(conn transport.Conn) transport.Conn { return stallingConn{conn, &stalled} }
+	}}), "acme")
+	for _, name := range []string{"host.ark", "user.ark", "blog.ark"} {
+		r.want(1000, domain("create", name, ""))
+	}
+	r.want(1000, domain("delete", "blog.ark", ""))
+	stalled.Store(true)
+	must(r.reader.Set(t.Context(), r.record("user.ark"), []byte("@ NS ns.host.ark.\n"), r.cfg.Key))
+	defer time.AfterFunc(4*time.Second, func() { stalled.Store(false) }).Stop()
+	r.want(2305, domain("delete", "host.ark", ""))
+}
+
+// A stallingConn drops a leader's blocks while stalled is set.
+type stallingConn struct {
+	transport.Conn
+	stalled *atomic.Bool
+}
+
+func (c stallingConn) Recv() (wire.Message, error) {
+	for {
+		m, err := c.Conn.Recv()
+		if _, isBlock := m.(*wire.Proposal); !isBlock || !c.stalled.Load() {
+			return m, err
+		}
+	}
 }
 
 func TestARestoredGatewayDeletesNoHostOfANewerDomain(t *testing.T) {

@@ -50,6 +50,9 @@ func (d *domain) learnTenures(own, included *record.Record) {
 	for _, tie := range zonetext.Ties(own, included) {
 		pinned[tie.Target] = cmp.Or(pinned[tie.Target], tie.Tenure)
 	}
+	if included != nil && pinned[included.Name].IsZero() { // Its own servers have no ties, since they lapse with the $INCLUDE line.
+		pinned[included.Name] = included.HeldUnder()
+	}
 	d.setTenures(func(name string) record.Tenure { return pinned[name] })
 }
 
@@ -62,7 +65,7 @@ func (c *command) pin(ch *change, d *domain) error {
 	next := record.After(ch.Name, from, c.cfg.Client.Verifier().Roster().Rules.RecordFormat())
 	next.Data = ch.Data
 	err := zonetext.Pin(&next, from, func(name string) (*record.Record, error) {
-		if slices.Contains(d.serverNames(d.Servers), name) {
+		if slices.Contains(d.serverNames(d.Servers), name) && !d.tenureOf(name).IsZero() { // Zero would stand for a claim's own tenure.
 			asItWas := record.Content{Format: record.Format2, Owner: record.Sole(c.label.Key), Tenure: d.tenureOf(name)}
 			return &record.Record{Content: asItWas}, nil
 		}
