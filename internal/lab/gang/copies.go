@@ -20,7 +20,7 @@ func beg(p *player) {
 }
 
 // tarry makes the honest operators who must fetch the gang's bundles as late as it can. While the gang leads, they see its receipts
-// only in a block. The member answers each request just before another holder would be asked, so that it never counts as
+// first in a block. The member answers each request just before another holder would be asked, so that it never counts as
 // having failed.
 func tarry(p *player) {
 	p.Learn(liar.Trick{Out: func(c *liar.Conn, m wire.Message) wire.Message {
@@ -29,7 +29,8 @@ func tarry(p *player) {
 		}
 		switch m := m.(type) {
 		case *wire.Reports:
-			if p.gangLeads() {
+			if p.gangLeads() { // It is not dropped, or none of the seat's later reports could be heard.
+				c.Later(core.FetchAfter, m)
 				return nil
 			}
 		case *wire.Copy:
