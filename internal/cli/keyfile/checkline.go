@@ -14,7 +14,7 @@ import (
 
 // checkLine matches the line after a key's PEM block that gives its public key. Any 32 bytes are a private key, so
 // without that line a copy with one wrong letter would open as another key. Other readers of PEM skip it, and a file
-// that lacks it is taken as it is. js/owner/keys.js does the same.
+// that lacks it is compared with its .pub file, if it has one. js/owner/keys.js checks the line too.
 var checkLine = regexp.MustCompile(`^\s*[Pp]ublic [Kk]ey:\s*(ark1\w*)`)
 
 // withCheckLine puts the line after the first block of a text, unless it is there.
@@ -32,6 +32,21 @@ func matchCheckLine(key ed25519.PrivateKey, rest []byte) error {
 	public := record.PublicKey(key.Public().(ed25519.PublicKey))
 	if line := checkLine.FindSubmatch(rest); line != nil && !strings.HasPrefix(public.Checksummed(), string(line[1])) {
 		return errors.New("the key is damaged: it does not match the public key that is written under it")
+	}
+	return nil
+}
+
+// matchPublicFile compares the key in a plain file that has no check line with the .pub file beside it, if there is one.
+func (f *file) matchPublicFile(key record.PublicKey) error {
+	if _, rest := pem.Decode(f.text); f.kind != plainType || checkLine.Match(rest) {
+		return nil
+	}
+	beside, err := load(PublicPath(f.path))
+	if err != nil || beside.kind != "" {
+		return nil
+	}
+	if public, err := beside.public(); err == nil && public != key {
+		return fmt.Errorf("%s: the key is damaged: it does not match %s. If that file is of another key, remove it", f.path, beside.path)
 	}
 	return nil
 }

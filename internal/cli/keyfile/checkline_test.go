@@ -34,7 +34,10 @@ func TestADamagedKeyDoesNotOpenAsAnother(t *testing.T) {
 		}
 	}
 	block.Bytes[30] ^= 1
-	if _, err := opensAsTheKey(slices.Concat(pem.EncodeToMemory(block), line)); err == nil || !strings.Contains(err.Error(), "is damaged") {
-		t.Errorf("a key with one wrong letter gives: %v", err)
+	for _, after := range [][]byte{nil, line} { // Without the line, only the .pub file shows it.
+		if _, err := opensAsTheKey(slices.Concat(pem.EncodeToMemory(block), after)); err == nil || !strings.Contains(err.Error(), "is damaged") {
+			t.Errorf("a key with one wrong letter gives: %v", err)
+		}
+		os.Remove(PublicPath(path))
 	}
 }

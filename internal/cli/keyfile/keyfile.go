@@ -166,7 +166,11 @@ func (f *file) private(ask Prompt) (record.PrivateKey, error) {
 	if !ok {
 		return record.PrivateKey{}, fmt.Errorf("%s: %w", f.path, errNotEd25519)
 	}
-	return record.KeyFromSeed([32]byte(key.Seed())), nil
+	private := record.KeyFromSeed([32]byte(key.Seed()))
+	if err := f.matchPublicFile(private.Public()); err != nil {
+		return record.PrivateKey{}, err
+	}
+	return private, nil
 }
 
 // ErrEncrypted means that a public key was wanted of a file that cannot be read without its passphrase.
