@@ -47,7 +47,7 @@ func OutlastRosters(ctx context.Context) context.Context {
 func (c *Client) Reclaim(
 	ctx context.Context, name string, released uint64, owner record.Owner, data []byte, keys ...record.Signer,
 ) (*Outcome, error) {
-	return outcomeOf(c.writing(ctx).Reclaim(ctx, name, released, owner, data, keys...))
+	return c.outcomeOf(c.writing(ctx).Reclaim(ctx, name, released, owner, data, keys...))
 }
 
 // Restore brings back a saved record that a rescue has left out, given its certificate from before the rescue, and

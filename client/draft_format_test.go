@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/ark-registry/ark/client"
-	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
@@ -40,12 +39,21 @@ func TestACompletedDraftTakesAReleasedNameBeforeTheAmendment(t *testing.T) {
 }
 
 func TestDraftClaimTakesAReleasedNameBeforeTheAmendment(t *testing.T) {
-	knownbug.Expect(t, "draft-before-the-amendment", "is refused for its format")
-	err := reclaimBeforeTheAmendment(t, func(_ *client.Client, release *record.Record) record.Content {
-		return must(client.DraftClaim(release.Name, release, sole(alice), nil))
-	})
-	if errors.Is(err, record.ErrNeedsFormat2) {
-		t.Fatal("the draft is refused for its format:", err)
+	ctx := context.Background()
+	for source, read := range map[string]func(*client.Client, *record.Record) *record.Record{
+		"Release": func(_ *client.Client, release *record.Record) *record.Record { return release },
+		"Lookup":  func(c *client.Client, _ *record.Record) *record.Record { return must(c.Lookup(ctx, "a.ark")).Record },
+		"History": func(c *client.Client, _ *record.Record) *record.Record { return must(c.History(ctx, "a.ark"))[1] },
+		"LostError": func(c *client.Client, _ *record.Record) *record.Record {
+			_, err := c.With(client.Options{Repeated: true}).Claim(ctx, "a.ark", sole(bob), nil, bob)
+			lost, _ := errors.AsType[*client.LostError](err)
+			return lost.Certified.Record
+		},
+	} {
+		t.Run(source, func(t *testing.T) {
+			check(t, reclaimBeforeTheAmendment(t, func(c *client.Client, release *record.Record) record.Content {
+				return must(client.DraftClaim(release.Name, read(c, release), sole(alice), nil))
+			}))
+		})
 	}
-	check(t, err)
 }

@@ -18,7 +18,8 @@ func (c *Client) History(ctx context.Context, name string) ([]*record.Record, er
 	if isFree, err := c.isHiddenAndFree(ctx, name); isFree || err != nil {
 		return nil, err
 	}
-	return c.reader.History(ctx, name)
+	records, err := c.reader.History(ctx, name)
+	return c.markedAll(records), err
 }
 
 // Versions returns a page of a name's history, newest first: the record with a version and a digest, and some of those before
@@ -110,12 +111,12 @@ func (c *Client) CursorNow(ctx context.Context) (Cursor, error) {
 // record and the Cursor that it was given.
 func (c *Client) Changes(ctx context.Context, after Cursor) ([]*record.Record, Cursor, error) {
 	records, next, err := c.reader.Changes(ctx, read.Cursor(after))
-	return records, Cursor(next), err
+	return c.markedAll(records), Cursor(next), err
 }
 
 // ChangesIn is Changes for the shard with some number. Changes fails while any shard is down, so a program that must go on
 // following the others keeps a Cursor for each.
 func (c *Client) ChangesIn(ctx context.Context, shard int, after Cursor) ([]*record.Record, Cursor, error) {
 	records, next, err := c.reader.ChangesIn(ctx, shard, read.Cursor(after))
-	return records, Cursor(next), err
+	return c.markedAll(records), Cursor(next), err
 }

@@ -40,7 +40,7 @@ func (c *Client) lookupPrivatelyAsync(name string, deadline time.Time, done func
 			ctx, cancel = context.WithDeadline(ctx, deadline)
 			defer cancel()
 		}
-		done(resultOf(c.reader.LookupPrivately(c.promptly(ctx), name)))
+		done(c.resultOf(c.reader.LookupPrivately(c.promptly(ctx), name)))
 	})
 	if !started {
 		done(nil, fault.RefusedClosed)

@@ -11,8 +11,9 @@ import (
 // DraftClaim returns what Claim would sign, given the name's newest record or nil. Like the other drafts, it is for keys
 // that are kept apart: give it to Client.Complete, have each key sign the content's Message, and give the finished record to Save.
 //
-// These functions know no registry. They keep the format of from, except that a claim of a released name is in format 2,
-// which a registry refuses until its roster has revision 3. They also pin no name server. Complete mends both.
+// These functions know no registry. They keep the format of from, and pin no name server. A claim of a released name is
+// in the format of the registry from which a Client has read the release, and otherwise in format 2, which a registry
+// refuses until its roster has revision 3. Complete mends both the format and the pins.
 func DraftClaim(name string, from *record.Record, owner record.Owner, data []byte) (record.Content, error) {
 	return write.DraftClaim(name, from, owner, data)
 }
@@ -59,7 +60,7 @@ func (c *Client) Save(ctx context.Context, r *record.Record) (*Outcome, error) {
 // SaveAfter is Save for a caller that has the record which r follows. That saves the time of a lookup, and keeps the operators
 // from learning beforehand that a released name is wanted. If prev is nil or is another record, it is ignored.
 func (c *Client) SaveAfter(ctx context.Context, prev, r *record.Record) (*Outcome, error) {
-	return outcomeOf(c.writing(ctx).SaveAfter(ctx, prev, r))
+	return c.outcomeOf(c.writing(ctx).SaveAfter(ctx, prev, r))
 }
 
 // Submit is Save for a caller that has its own way to deal with overload. It gives up as soon as more seats than can lie have
@@ -70,12 +71,12 @@ func (c *Client) Submit(ctx context.Context, r *record.Record) (*Outcome, error)
 
 // SubmitAfter is Submit for a caller that has the record which r follows. See SaveAfter.
 func (c *Client) SubmitAfter(ctx context.Context, prev, r *record.Record) (*Outcome, error) {
-	return outcomeOf(c.writing(ctx).SubmitAfter(ctx, prev, r))
+	return c.outcomeOf(c.writing(ctx).SubmitAfter(ctx, prev, r))
 }
 
 // SubmitAfterAsync is SubmitAfter without the wait. It calls done once, perhaps before it returns; done must not block.
 func (c *Client) SubmitAfterAsync(prev, r *record.Record, deadline time.Time, done func(*Outcome, error)) {
-	c.writer.SubmitAfterAsync(prev, r, deadline, func(o *write.Outcome, err error) { done(outcomeOf(o, err)) })
+	c.writer.SubmitAfterAsync(prev, r, deadline, func(o *write.Outcome, err error) { done(c.outcomeOf(o, err)) })
 }
 
 // Update is the same as Submit. It cannot skip Submit's lookup, since r may be a claim of a released name, which must

@@ -24,14 +24,24 @@ func After(name string, prev *Record, format Format) Content {
 	return next
 }
 
-// Next is After in the format of r, except that a claim of a released name is in format 2. No one format suits every
-// registry for such a claim: one below revision 3 takes only format 1, and any other only format 2. To serve both, call
-// After with the registry's format.
+// Next is After in the format of r, except that a claim of a released name needs the registry's format: one below
+// revision 3 takes only format 1, and any other only format 2. That is format 2 unless r comes from InRegistryOf, as
+// those of package client do. For a record that is read from a file, call After with the registry's format.
 func (r *Record) Next() Content {
-	if r.Released() {
+	if r.Released() && !r.isUnamended {
 		return After(r.Name, r, Format2)
 	}
 	return After(r.Name, r, r.Format)
+}
+
+// InRegistryOf returns the same record, for which Next drafts what a registry of some format takes.
+func (r *Record) InRegistryOf(format Format) *Record {
+	if r.isUnamended == (format == Format1) {
+		return r
+	}
+	marked := *r
+	marked.isUnamended = format == Format1
+	return &marked
 }
 
 // Give makes t a transfer, which drops the memo, since that was the giver's. If owner is nobody it makes t a release, which drops
