@@ -71,13 +71,19 @@ func (t *Turn) pursueClaim(ctx context.Context, ch Change, result *Result) (*Res
 	}
 	switch {
 	case result.Status == Unchanged && ch.needsTrace(shown):
-		ch.Verb = Set
+		return t.leaveTrace(ctx, ch, shown)
 	case shown.Held() || ch.Retry:
 		return result, nil
-	default: // The name was released after the claim's Since, so claim it again from that release.
-		ch.From, ch.FromDigest = shown.Version, shown.Digest()
 	}
+	// The name was released after the claim's Since, so claim it again from that release.
+	ch.From, ch.FromDigest = shown.Version, shown.Digest()
 	return t.signAndSend(ctx, &ch, shown)
+}
+
+// leaveTrace saves a version that has the change's id, and is otherwise as the one before.
+func (t *Turn) leaveTrace(ctx context.Context, ch Change, from *record.Record) (*Result, error) {
+	ch.Verb, ch.Data = Set, from.Data
+	return t.signAndSend(ctx, &ch, from)
 }
 
 // Draft returns what Make would sign, and the version that it follows, for keys that are kept elsewhere. A claim is drafted as
@@ -155,7 +161,7 @@ func (w *Writer) Check(ctx context.Context, ch *Change, current *record.Record) 
 		return err
 	case current.Free() && !isIdle:
 		return &client.RefusedError{Reason: client.ErrNotClaimed}
-	case !ch.canSignFor(current.Owner) && (ch.Verb == Set || !isIdle):
+	case !ch.canSignFor(current.Owner) && (ch.Verb == Set || !isIdle || !reader.hasSay(ch, current)):
 		return &NotOwnerError{ch.Name, current.Owner}
 	case !isIdle || ch.needsTrace(current):
 		if err := reader.rehearse(ctx, ch, current); err != nil {
@@ -200,8 +206,10 @@ func (t *Turn) attempt(ctx context.Context, ch Change) (*Result, error) {
 	case ch.Verb == Claim && from.Held():
 		return &Result{Status: Lost, Certified: current.Certified()}, nil
 	// If the keys have no say over the name, go on, so that the change is refused for its signature.
-	case !ch.isNeedlessAt(from) || ch.needsTrace(from) || !t.hasSay(&ch, from):
+	case !ch.isNeedlessAt(from) || !t.hasSay(&ch, from):
 		return t.signAndSend(ctx, &ch, from)
+	case ch.needsTrace(from):
+		return t.leaveTrace(ctx, ch, from)
 	case ch.checked: // The result needs a certificate, and Check was given none, so read the name.
 		ch.Current, ch.checked = nil, false
 		return t.attempt(ctx, ch)
@@ -233,7 +241,7 @@ func (t *Turn) examine(ctx context.Context, ch *Change, from *record.Record) (*R
 	canSign := ch.canSignFor(from.Owner)
 	if err := ch.prepare(from, canSign); err != nil {
 		return nil, err
-	} else if !canSign && ch.Verb != Set && ch.isNeedlessAt(from) && ch.needsTrace(from) {
+	} else if !canSign && ch.Verb != Set && ch.isNeedlessAt(from) && ch.needsTrace(from) && t.hasSay(ch, from) {
 		return nil, &IdleError{t.name, from.Version}
 	}
 	return nil, nil

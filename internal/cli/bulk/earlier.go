@@ -49,9 +49,14 @@ func (a *App) readEarlier(ctx context.Context, c *client.Client, rows []*row) (o
 // markEarlier says of each row that an earlier run has done whether its name is still as it asks.
 func (a *App) markEarlier(v *cert.Verifier, rows []*row) {
 	for _, r := range rows {
-		switch {
-		case !r.isEarlier || r.err != nil:
-		case r.current == nil || r.current.Version <= r.version || r.change.IsHeldBy(r.current):
+		switch isHeld := r.current == nil || r.current.Version <= r.version || r.change.IsHeldBy(r.current); {
+		case r.err != nil:
+		case !r.isEarlier:
+			// Every run of a job signs the same claim, so a run cannot tell whether it was the one to save that.
+			if a.verb == owner.Claim && a.job.IsNamed && !isHeld {
+				r.result = superseded
+			}
+		case isHeld:
 			a.homeOf(r).Notef("an earlier run has done this row")
 		case a.verb == owner.Set && a.hasSet(v, r, r.current):
 			// The row may have been corrected back, or be from the first of two files of a script that is run again. To

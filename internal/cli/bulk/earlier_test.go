@@ -78,6 +78,13 @@ func TestARowThatHasLostHereIsToldThatItHasWonElsewhere(t *testing.T) {
 	}
 }
 
+func TestAClaimThatIsRepeatedElsewhereAfterAReleaseIsNotCalledSaved(t *testing.T) {
+	u := clitest.NewUser(t)
+	run(u, exit.OK, "claim", "shop\n", "--job", "j")
+	u.Want(exit.OK, "release", "shop", "--yes")
+	wantText(t, run(u.Elsewhere(), exit.OK, "claim", "shop\n", "--job", "j"), "shop.ark,superseded,1")
+}
+
 func TestARowThatARescueHasLostIsWrittenAgainOnceItIsGivenUp(t *testing.T) {
 	u := clitest.NewUser(t)
 	u.Cluster.Stop(0)

@@ -135,6 +135,7 @@ func TestNoWriteTakesTheVersionOfALostOneUntilThatIsRestoredOrGivenUp(t *testing
 	} {
 		wantSaid(t, u.Want(exit.Lost, command...), "a rescue of the registry has lost version", "ark renew")
 	}
+	wantSaid(t, u.Want(exit.Lost, "sign", draft, "--yes"), "ark renew")
 	clitest.Must(0, os.Remove(certificateOf(u, "cafe.ark/1.cert")))
 	u.Want(exit.OK, "claim", "cafe", "; other")
 	u.SubmitLost()

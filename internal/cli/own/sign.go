@@ -72,6 +72,9 @@ func (a *App) signDraft(path string, f signFlags) error {
 		a.reportDraft(d, path)
 		return nil
 	}
+	if err := a.refuseRival(&d.next.Content); err != nil {
+		return err
+	}
 	// The draft is shown beside the question, on standard error, so that it is seen under --json and in a pipeline too.
 	a.PrintTo(a.Stderr, func() { a.printDraft(d, path) })
 	if !f.yes {
@@ -114,6 +117,22 @@ func (a *App) signDraft(path string, f signFlags) error {
 		a.printSignatures(d, path)
 	})
 	return nil
+}
+
+// refuseRival fails if the home has another record for a draft's version, from before a rescue. Either the rescue has
+// kept that record, and the draft cannot be saved, or the draft would keep it from being put back. A first claim names
+// no version, and is left to "ark submit".
+func (a *App) refuseRival(next *record.Content) error {
+	v, err := a.Verifier()
+	if err != nil || next.Version == 1 {
+		return nil // An offline machine needs only the genesis file.
+	}
+	held, err := a.BeforeRescue(v)(next.Name, next.Version)
+	if len(held) > 0 && held[0].Version == next.Version && !held[0].SameContent(next) {
+		return exit.Errorf(exit.Lost, "nothing was signed: this home has another record for version %d of %s, "+
+			"which a rescue may have lost. See \"ark renew\".", next.Version, next.Name)
+	}
+	return err
 }
 
 // lockFolder keeps two signers from writing at the same moment. Signers hold the lock only briefly. So if it is still
