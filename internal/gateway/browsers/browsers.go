@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 )
 
@@ -29,6 +30,10 @@ type Profile struct {
 type settings interface {
 	// proxy says whose proxy is set.
 	proxy(dir string) (proxyOwner, error)
+	// obstacle returns an error if anything but the profile's own setting has a say in the browser's proxy.
+	obstacle(dir string) error
+	// locks returns patterns for files of which the browser keeps some locked while it runs.
+	locks(dir string) []string
 	// set is given the URL of the script. It may be called again.
 	set(dir, script string) error
 	// restore undoes set.
@@ -80,13 +85,19 @@ func Install(addr, root string) ([]Profile, error) {
 		} else if owner == user {
 			return nil, fmt.Errorf("nothing was changed, since %s has a proxy of its own in %s, and would stop using it. %s", p.Browser, p.Dir, byHand)
 		}
-	}
-	return profiles, change(profiles, func(p Profile) error {
-		if err := trust(p.store, root); err != nil {
-			return err
+		if err := p.settings.obstacle(p.Dir); err != nil {
+			return nil, fmt.Errorf("nothing was changed, since %s would not obey, or would leave a proxy that it uses: %w. %s", p.Browser, err, byHand)
 		}
-		return p.settings.set(p.Dir, Script(addr))
-	})
+	}
+	if err := mayChange(profiles); err != nil {
+		return nil, err
+	}
+	// A database may refuse, as one with a password does. So no proxy is set until all of them trust the root.
+	untrusting := slices.DeleteFunc(slices.Clone(profiles), func(p Profile) bool { return isTrusted(p.store) })
+	if err := change(profiles, func(p Profile) error { return trust(p.store, root) }); err != nil {
+		return nil, errors.Join(err, change(untrusting, func(p Profile) error { return distrust(p.store) }))
+	}
+	return profiles, change(profiles, func(p Profile) error { return p.settings.set(p.Dir, Script(addr)) })
 }
 
 // Uninstall undoes Install, and returns the profiles that had anything to undo. It leaves a proxy that the user has set since.
@@ -103,6 +114,9 @@ func Uninstall() ([]Profile, error) {
 			profiles = append(profiles, p)
 		}
 	}
+	if err := mayChange(profiles); err != nil {
+		return nil, err
+	}
 	return profiles, change(profiles, func(p Profile) error {
 		if err := distrust(p.store); err != nil {
 			return err
@@ -111,9 +125,8 @@ func Uninstall() ([]Profile, error) {
 	})
 }
 
-// change applies a change to each profile. It does nothing while any of the browsers runs, since a browser writes its
-// old settings back when it exits.
-func change(profiles []Profile, apply func(Profile) error) error {
+// mayChange fails while any of the browsers runs, since a browser writes its old settings back when it exits.
+func mayChange(profiles []Profile) error {
 	for _, p := range profiles {
 		if _, err := exec.LookPath(certutil); err != nil {
 			return errors.New("nothing was changed, since certutil is missing. Install libnss3-tools on Debian or Ubuntu, or nss-tools on Fedora")
@@ -121,6 +134,10 @@ func change(profiles []Profile, apply func(Profile) error) error {
 			return fmt.Errorf("nothing was changed, since %s is running. Close all its windows, and run this again", p.Browser)
 		}
 	}
+	return nil
+}
+
+func change(profiles []Profile, apply func(Profile) error) error {
 	for _, p := range profiles {
 		if err := apply(p); err != nil {
 			return fmt.Errorf("%s, in %s: %w", p.Browser, p.Dir, err)
@@ -141,29 +158,19 @@ func find() ([]Profile, error) {
 	return append(chromiumProfiles(home, config), firefoxProfiles(home, config)...), nil
 }
 
-// isRunning reports whether a profile's browser is running. The lock file alone does not show that: it outlasts a
-// crash, and its process id may have gone to another program.
+// isRunning reports whether a profile's browser is running. The link alone does not show that: it outlasts a crash,
+// and its process id may have gone to another program, or be one of a sandbox. But it is all that a browser has on a
+// file system without locks.
 func (p Profile) isRunning() bool {
+	for _, pattern := range p.settings.locks(p.Dir) {
+		if paths, _ := filepath.Glob(pattern); slices.ContainsFunc(paths, isLocked) {
+			return true
+		}
+	}
 	holder, _ := os.Readlink(p.lock)
 	id := holder[strings.LastIndexAny(holder, "-+")+1:]
 	program, _ := os.ReadFile(filepath.Join("/proc", id, "comm"))
 	return bytes.Contains(program, []byte("chrom")) || bytes.Contains(program, []byte("firefox"))
-}
-
-// systemProxy says where the proxy is set that a browser uses unless it has its own, or returns "".
-func systemProxy() string {
-	for _, variable := range []string{"http_proxy", "https_proxy", "all_proxy", "auto_proxy"} {
-		if cmp.Or(os.Getenv(variable), os.Getenv(strings.ToUpper(variable))) != "" {
-			return "$" + variable
-		}
-	}
-	gnome, _ := exec.Command("gsettings", "get", "org.gnome.system.proxy", "mode").Output()
-	config, _ := os.UserConfigDir()
-	kde, _ := os.ReadFile(filepath.Join(config, "kioslaverc"))
-	if len(gnome) > 0 && !bytes.Contains(gnome, []byte("none")) || bytes.Contains(kde, []byte("ProxyType=")) && !bytes.Contains(kde, []byte("ProxyType=0")) {
-		return "your desktop's settings"
-	}
-	return ""
 }
 
 func exists(path string) bool {

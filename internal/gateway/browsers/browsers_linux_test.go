@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/ark-registry/ark/internal/gateway/dnstest"
 )
 
@@ -38,6 +40,8 @@ func newHome(t *testing.T, texts map[string]string) (root string) {
 	t.Setenv("HOME", home)
 	t.Setenv("PATH", programs)
 	t.Chdir(home)
+	machine = filepath.Join(home, "machine")
+	t.Cleanup(func() { machine = "/" })
 	for path, text := range texts {
 		must(0, os.MkdirAll(filepath.Dir(path), 0o700))
 		must(0, os.WriteFile(path, []byte(text), 0o600))
@@ -70,7 +74,7 @@ func TestUninstallingRestoresWhatWasThere(t *testing.T) {
 			}
 		}
 		added := string(must(os.ReadFile(prefsFile)))
-		if len(profiles) != 3 || strings.Count(added, "data:") != 1 || !strings.Contains(added, Script(addr)) || exists(".pki") {
+		if len(profiles) != 4 || strings.Count(added, "data:") != 1 || !strings.Contains(added, Script(addr)) || exists(".pki") {
 			t.Errorf("%v\n%s", profiles, added)
 		}
 		started := "user_pref(\"b\", 2);\n" // as Firefox leaves it
@@ -128,13 +132,36 @@ func TestNothingIsChangedIfAnythingStandsInTheWay(t *testing.T) {
 		"desktop's settings":              {file: ".config/kioslaverc", text: "[Proxy Settings]\nProxyType=1\n"},
 		"$https_proxy":                    {prepare: func(t *testing.T) { t.Setenv("HTTPS_PROXY", "http://127.0.0.1:1") }},
 		"libnss3-tools":                   {prepare: func(t *testing.T) { t.Setenv("PATH", "") }},
+		"$socks_server":                   {prepare: func(t *testing.T) { t.Setenv("SOCKS_SERVER", "127.0.0.1:9050") }},
+		"/etc/environment":                {file: "machine/etc/environment", text: "LANG=C\nhttps_proxy=\"http://127.0.0.1:1\"\n"},
+
+		// install-says-set-up-under-a-policy and install-overrides-a-system-wide-proxy
+		"managed/proxy.json":     {file: "machine/etc/chromium/policies/managed/proxy.json", text: `{"ProxySettings": {"ProxyMode": "system"}}`},
+		"recommended/tor":        {file: "machine/etc/chromium/policies/recommended/tor", text: "{\n\"ProxyServer\" : \"socks5://a:1\",\n}"},
+		"administrator's server": {file: ".config/chromium/Profile 1/Policy/User Policy", text: "\x00"},
+		"chromium.d/tor":         {file: "machine/etc/chromium.d/tor", text: `export CHROMIUM_FLAGS="$CHROMIUM_FLAGS --proxy-server=a:1"`},
+		"chromium-flags.conf":    {file: ".config/chromium-flags.conf", text: "--no-proxy-server\n"},
+		"chromium.desktop":       {file: ".local/share/applications/chromium.desktop", text: "Exec=env ALL_PROXY=socks5://a:1 chromium %U\n"},
+		"$CHROMIUM_FLAGS":        {prepare: func(t *testing.T) { t.Setenv("CHROMIUM_FLAGS", "--proxy-pac-url=http://a") }},
+		"extension abc":          {file: chromiumFile, text: `{"extensions":{"settings":{"abc":{"preferences":{"proxy":{"mode":"direct"}}}}}}`},
+		"policies/policies.json": {file: "machine/etc/firefox/policies/policies.json", text: `{"policies": {"Proxy": {"Mode": "manual"}}}`},
+		"distribution/policies":  {file: "machine/opt/firefox/distribution/policies.json", text: `{"policies": {"Preferences": {"network.proxy.type": 0}}}`},
+		"firefox-esr/site.js":    {file: "machine/etc/firefox-esr/site.js", text: `pref("network.proxy.type", 1);`},
+		"pref/autoconfig.js":     {file: "machine/usr/lib64/firefox/defaults/pref/autoconfig.js", text: `pref("general.config.filename", "site.cfg");`},
+		"extension foxy": {file: ".mozilla/firefox/a.default/extensions.json",
+			text: `{"addons":[{"id":"foxy","location":"app-profile","active":true,"userPermissions":{"permissions":["proxy"]}}]}`},
+
+		// install-misses-a-sandboxed-browser. The link has no process id that can be seen from here.
+		"since Firefox is running":  {prepare: func(t *testing.T) { holdLock(t, ".mozilla/firefox/a.default/.parentlock") }},
+		"since Chromium is running": {prepare: func(t *testing.T) { holdLock(t, ".config/chromium/Other/Local Storage/leveldb/LOCK") }},
+
 		"Firefox is running": {prepare: func(t *testing.T) {
 			must(0, os.WriteFile("firefox", sleep, 0o700))
 			browser := &exec.Cmd{Path: "./firefox", Args: []string{"sleep", "600"}}
 			must(0, browser.Start())
 			t.Cleanup(func() { browser.Process.Kill(); browser.Wait() })
 			must(0, os.Symlink(fmt.Sprint("127.0.1.1:+", browser.Process.Pid), filepath.Join(filepath.Dir(prefsFile), "lock")))
-			dnstest.Eventually(t, "it has its name", Profile{lock: filepath.Join(filepath.Dir(prefsFile), "lock")}.isRunning)
+			dnstest.Eventually(t, "it has its name", Profile{settings: firefox{}, lock: filepath.Join(filepath.Dir(prefsFile), "lock")}.isRunning)
 		}},
 	} {
 		t.Run(why, func(t *testing.T) {
@@ -152,4 +179,40 @@ func TestNothingIsChangedIfAnythingStandsInTheWay(t *testing.T) {
 			expectFiles(t, before)
 		})
 	}
+}
+
+// holdLock locks a file as a browser does. The lock belongs to the open file, so that this process meets it too.
+func holdLock(t *testing.T, path string) {
+	must(0, os.MkdirAll(filepath.Dir(path), 0o700))
+	file := must(os.Create(path))
+	t.Cleanup(func() { file.Close() })
+	must(0, unix.FcntlFlock(file.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}))
+}
+
+// guest-window-asks-the-network
+func TestChromiumsGuestProfileIsSetUpBeforeItsFirstUse(t *testing.T) {
+	must(Install("127.0.0.1:1", newHome(t, map[string]string{chromiumFile: "{}"})))
+	if must(chromium{}.proxy(".config/chromium/Guest Profile")) != ark {
+		t.Error("a guest window would ask the network for .ark names")
+	}
+}
+
+func TestSettingsThatLeaveTheProxyAloneAreNoObstacle(t *testing.T) {
+	must(Install("127.0.0.1:1", newHome(t, map[string]string{
+		chromiumFile: `{"extensions":{"settings":{"abc":{"preferences":{}}}}}`, prefsFile: "",
+		".mozilla/firefox/a.default/.parentlock":       "",
+		".mozilla/firefox/a.default/extensions.json":   `{"addons":[{"id":"own","location":"app-builtin-addons","active":true,"userPermissions":{"permissions":["proxy"]}},{"userPermissions":null}]}`,
+		"machine/etc/chromium/policies/managed/a.json": `{"HomepageLocation": "https://proxy.example"}`,
+		"machine/etc/chromium.d/flags":                 "# --proxy-server=a:1\n",
+		"machine/etc/environment":                      "https_proxy=\"\"\n",
+		"machine/etc/firefox-esr/site.js":              "// pref(\"network.proxy.type\", 1);\npref(\"network.proxy.share_proxy_settings\", false);\n",
+	})))
+}
+
+func TestADatabaseThatRefusesTheRootLeavesNoBrowserHalfSetUp(t *testing.T) {
+	before := map[string]string{chromiumFile: "{}", prefsFile: "", ".mozilla/firefox/a.default/cert9.db": strings.Repeat("not a database", 100)}
+	if _, err := Install("127.0.0.1:1", newHome(t, before)); err == nil || isTrusted(".pki/nssdb") {
+		t.Errorf("got %v", err)
+	}
+	expectFiles(t, before)
 }

@@ -2,6 +2,7 @@ package browsers
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -62,6 +63,58 @@ func firefoxProfiles(home, config string) (profiles []Profile) {
 	}
 	return profiles
 }
+
+var (
+	firefoxPolicy = regexp.MustCompile(`"(Proxy|network\.proxy\.\w+)"\s*:`)
+	// firefoxDefault also matches the settings that make Firefox run an administrator's script, which may do anything.
+	firefoxDefault = regexp.MustCompile(`network\.proxy\.(type|autoconfig_url|no_proxies_on)\b|general\.config\.filename|autoadmin\.global_config_url`)
+	installedAt    = regexp.MustCompile(`(?m)^LastPlatformDir=(.*?)\r?$`)
+)
+
+func (firefox) obstacle(dir string) error {
+	roots := under(machine, "etc/firefox*", "usr/lib*/firefox*", "usr/share/firefox*", "opt/firefox*", "snap/firefox/current/usr/lib/firefox")
+	lastRun, _ := files.ReadText(filepath.Join(dir, "compatibility.ini"), files.MaxSmall)
+	if match := installedAt.FindSubmatch(lastRun); match != nil {
+		roots = append(roots, under(filepath.Join(machine, string(match[1])), ".")...)
+	}
+	policies := source{what: "a policy", says: firefoxPolicy, patterns: under(machine, fmt.Sprintf("run/user/%d/firefox/policies.json", os.Getuid()))}
+	defaults := source{what: "a default of this machine", says: firefoxDefault}
+	for _, root := range roots {
+		policies.patterns = append(policies.patterns, root+"/policies/policies.json", root+"/distribution/policies.json")
+		for _, file := range []string{"*.js", "pref/*.js", "defaults/*/*.js", "browser/defaults/*/*.js", "distribution/distribution.ini"} {
+			defaults.patterns = append(defaults.patterns, filepath.Join(root, file))
+		}
+	}
+	menu := source{what: "a launcher", says: regexp.MustCompile(setsVariable), patterns: launchers("firefox")}
+	return cmp.Or(checkAll(policies, defaults, menu), addOnWithProxy(dir))
+}
+
+// addOnWithProxy returns an error if the user has an extension that may choose the proxy for each request.
+func addOnWithProxy(dir string) error {
+	var all struct {
+		AddOns []struct {
+			ID, Location    string
+			Active          bool
+			UserPermissions struct{ Permissions []string }
+		}
+	}
+	text, err := files.Read(filepath.Join(dir, "extensions.json"), files.MaxJSON)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err = cmp.Or(err, json.Unmarshal(text, &all)); err != nil {
+		return fmt.Errorf("an extension may set its proxy, in extensions.json: %w", err)
+	}
+	for _, a := range all.AddOns {
+		isFirefoxsOwn := strings.HasPrefix(a.Location, "app-builtin") || a.Location == "app-system-addons" || a.Location == "app-system-defaults"
+		if a.Active && !isFirefoxsOwn && slices.Contains(a.UserPermissions.Permissions, "proxy") {
+			return fmt.Errorf("the extension %s may set its proxy", a.ID)
+		}
+	}
+	return nil
+}
+
+func (firefox) locks(dir string) []string { return under(dir, ".parentlock") }
 
 // read returns the lines of both files, with their ends. A file that is missing has none.
 func (firefox) read(dir string) (fixedLines, savedLines []string, err error) {
