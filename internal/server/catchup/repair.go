@@ -31,18 +31,25 @@ func (f *Fetcher) Repair(ctx context.Context) error {
 	f.ledger.AwaitRepairsToRebuild(func() (context.Context, context.CancelFunc) { return context.WithTimeout(ctx, rebuildPatience) })
 	workers.Go(func() { Tend(ctx, f.ledger) })
 	workers.Go(func() { scrub(ctx, f.ledger) })
+	workers.Go(func() { watchFiles(ctx, f.ledger) })
 	for patience := borrowPatience; ctx.Err() == nil; {
 		gaps, changed := f.ledger.Gaps()
 		var again <-chan time.Time
+		var refused error
 		for _, gap := range slices.Concat(runsOf(gaps), gaps) { // Runs go first, for speed. Each gap then comes alone, in case one page that nobody has held its run up.
 			switch err := f.fill(ctx, gap); {
 			case ctx.Err() != nil:
 				return nil
 			case errors.Is(err, context.DeadlineExceeded):
 				again = time.After(repairPause)
+			case errors.Is(err, ledger.ErrArchive):
+				refused, again = err, time.After(repairPause)
 			case err != nil:
 				return err
 			}
+		}
+		if refused != nil {
+			f.log.Warn("a damaged page cannot be mended, and will be tried again", "err", refused)
 		}
 		// If no page has come, every peer may have lost some hashes too, and be unable to prove any. A misplaced page
 		// leaves no gap at all. In both cases, compare whole files.

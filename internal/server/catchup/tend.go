@@ -44,3 +44,19 @@ func scrub(ctx context.Context, l *ledger.Ledger) {
 		}
 	}
 }
+
+// filesEvery is how often a server makes sure that all its files of pages are there. Until it misses one, it offers
+// newcomers its base, which tells them that the history is safe here.
+const filesEvery = time.Minute
+
+// watchFiles looks for lost files until ctx ends. An archive may be slow, so it takes a hundredth of the time at most.
+func watchFiles(ctx context.Context, l *ledger.Ledger) {
+	for ctx.Err() == nil {
+		began := time.Now()
+		l.CheckFiles()
+		select {
+		case <-time.After(max(filesEvery, 100*time.Since(began))):
+		case <-ctx.Done():
+		}
+	}
+}

@@ -3,8 +3,8 @@ package ledger
 import (
 	"cmp"
 	"errors"
-	"io"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/ark-registry/ark/internal/store/disk"
@@ -20,12 +20,21 @@ var ErrArchived = errors.New("the ledger's old segments are in an archive, which
 // UsesArchive reports whether the ledger in a directory with these files has an archive in use.
 func UsesArchive(names []string) bool { return slices.Contains(names, archivedFile) }
 
+// earlierFiles is put before the name of a file of pages that the archive had when it came into use, and that is no
+// seed. Nothing would check such a file, so it is kept only until the log has those pages again.
+const earlierFiles = "earlier-"
+
 // An archive is a directory together with a second one, which holds files of pages that no vote needs.
 type archive struct {
 	disk.FS
 	far disk.FS
 
-	mu    sync.RWMutex // is held while a file is opened, so that it does not move meanwhile
+	// moving is held by whoever moves a file or begins to use the archive, and guards earlier. It is taken before any
+	// lock of the ledger.
+	moving  sync.Mutex
+	earlier []piece // in order
+
+	mu    sync.RWMutex // is never held while the second directory is touched
 	inUse bool
 	isFar map[string]bool
 }
@@ -46,18 +55,24 @@ func WithArchive(near, far disk.FS) (disk.FS, error) {
 		_, isNear := slices.BinarySearch(names, name) // If both disks have it, a crash has interrupted its move.
 		a.isFar[name] = !isNear && isArchivable(name)
 	}
+	a.earlier = earlierIn(farNames)
 	return a, err
 }
 
 // isArchivable reports whether a file holds pages, or did until it was set aside as damaged.
 func isArchivable(name string) bool { return startOfFile(disk.OriginalName(name)) >= 0 }
 
-// admit begins to use the archive, unless there is none or that has been done. Its files from before a position become
-// seeds, in place of any with the same names. Its later files are set aside, since nothing would check them.
-func (a *archive) admit(position int64) error {
-	if a == nil || a.inUse {
-		return nil
+func earlierIn(names []string) (earlier []piece) {
+	for _, name := range names {
+		if rest, found := strings.CutPrefix(name, earlierFiles); found && startOfFile(rest) >= 0 {
+			earlier = append(earlier, piece{name, startOfFile(rest)})
+		}
 	}
+	return earlier
+}
+
+// admit begins to use the archive. Its files from before a position become seeds, in place of any with the same names.
+func (a *archive) admit(position int64) error {
 	farNames, err := a.far.List()
 	names, listing := a.FS.List()
 	seeds := map[string]bool{}
@@ -65,8 +80,10 @@ func (a *archive) admit(position int64) error {
 		start := startOfFile(name)
 		switch seeds[name] = 0 <= start && start < position; {
 		case err != nil || start < 0:
-		case !seeds[name]:
+		case !seeds[name] && slices.Contains(farNames, earlierFiles+name):
 			err = discard(a.far, name)
+		case !seeds[name]:
+			err = a.far.Rename(name, earlierFiles+name)
 		case slices.Contains(names, name):
 			err = discard(a.FS, name)
 		}
@@ -74,33 +91,72 @@ func (a *archive) admit(position int64) error {
 	if err := cmp.Or(listing, err); err != nil {
 		return err
 	}
+	farNames, err = a.far.List()
+	if err := cmp.Or(err, disk.RemoveAll(a.FS, isHistoryFile)); err != nil {
+		return err
+	}
 	if err := touch(a.FS, archivedFile); err != nil {
 		return err
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.inUse, a.isFar = true, seeds
+	a.inUse, a.isFar, a.earlier = true, seeds, earlierIn(farNames)
 	return nil
 }
 
-// dirOf returns where a file is, or is to be made. The caller holds mu.
+func isHistoryFile(name string) bool { return disk.Finished(name) == historyFile }
+
+func (a *archive) isInUse() bool {
+	a.mu.RLock()
+	defer a.mu.RUnlock()
+	return a.inUse
+}
+
+// holds reports whether a file is in the second directory, or is to be made there. The archive may be nil.
+func (a *archive) holds(name string) bool {
+	if a == nil {
+		return false
+	}
+	a.mu.RLock()
+	defer a.mu.RUnlock()
+	return a.isFarLocked(name)
+}
+
+func (a *archive) isFarLocked(name string) bool { return a.isFar[name] || isHistoryFile(name) }
+
+// dirOf alone decides on which disk a file lies.
 func (a *archive) dirOf(name string) disk.FS {
-	if a.isFar[name] || a.inUse && disk.Finished(name) == historyFile {
+	if a.holds(name) {
 		return a.far
 	}
 	return a.FS
 }
 
-func (a *archive) Open(name string) (disk.File, error) {
-	a.mu.RLock()
-	defer a.mu.RUnlock()
-	return a.dirOf(name).Open(name)
+// roomFor returns the room on the disk on which a file lies, or is to be made.
+func roomFor(dir disk.FS, name string) int64 {
+	if a, ok := dir.(*archive); ok {
+		dir = a.dirOf(name)
+	}
+	return disk.Room(dir)
 }
 
-func (a *archive) OpenToRead(name string) (disk.File, error) {
-	a.mu.RLock()
-	defer a.mu.RUnlock()
-	return disk.OpenToRead(a.dirOf(name), name)
+func (a *archive) noteFar(name string) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.isFar[name] = true
+}
+
+func (a *archive) Open(name string) (disk.File, error) { return a.open(name, disk.FS.Open) }
+
+func (a *archive) OpenToRead(name string) (disk.File, error) { return a.open(name, disk.OpenToRead) }
+
+func (a *archive) open(name string, how func(disk.FS, string) (disk.File, error)) (disk.File, error) {
+	if a.mu.RLock(); a.isFarLocked(name) {
+		a.mu.RUnlock()
+		return how(a.far, name)
+	}
+	defer a.mu.RUnlock() // The file must not move meanwhile.
+	return how(a.FS, name)
 }
 
 func (a *archive) Room() int64 { return disk.Room(a.FS) }
@@ -123,9 +179,7 @@ func (a *archive) List() ([]string, error) {
 // Rename renames a file on whichever disk it is. If that is the archive, the first disk may then have another file of
 // the new name, which the caller must remove.
 func (a *archive) Rename(from, to string) error {
-	a.mu.RLock()
 	dir := a.dirOf(from)
-	a.mu.RUnlock()
 	if err := dir.Rename(from, to); err != nil || dir != a.far {
 		return err
 	}
@@ -137,71 +191,13 @@ func (a *archive) Rename(from, to string) error {
 }
 
 func (a *archive) Remove(name string) error {
-	a.mu.RLock()
 	dir := a.dirOf(name)
-	a.mu.RUnlock()
-	if dir == a.far { // For other files it must not wait for whoever is opening one there.
+	if dir == a.far {
 		a.mu.Lock()
 		delete(a.isFar, name)
 		a.mu.Unlock()
 	}
 	return dir.Remove(name)
-}
-
-// Archive moves the oldest file of pages to the archive, if there is one and the base covers that file, and reports
-// whether it did. It calls pause now and then, and stops with its error. One goroutine at a time may call it, and not
-// during CopyHistory. An error loses nothing.
-func (l *Ledger) Archive(pause func() error) (moved bool, _ error) {
-	name, under, err := l.nextToArchive()
-	if name == "" || err != nil {
-		return false, err
-	}
-	source, err := disk.OpenToRead(l.fs, name)
-	if err != nil {
-		return false, err
-	}
-	defer source.Close() // The system frees the file's room only now, when no lock is held.
-	if disk.Room(l.archive.far) < source.Size() {
-		return false, errors.New("the archive is full")
-	}
-	err = disk.Replace(l.fs, historyFile, func(file io.Writer) (err error) {
-		buf := make([]byte, min(pauseEvery, source.Size()))
-		for at := int64(0); at < source.Size() && err == nil; at += pauseEvery {
-			_, err = io.CopyBuffer(file, disk.Salvage(source, at, min(at+pauseEvery, source.Size())), buf)
-			err = cmp.Or(err, pause())
-		}
-		return err
-	})
-	if err != nil {
-		return false, err
-	}
-	l.writing.Lock()
-	defer l.writing.Unlock()
-	if l.failed != nil || l.log.live.Load() != under { // The ledger may have given up those pages.
-		return false, cmp.Or(l.failed, ErrStale)
-	}
-	if err := l.fs.Rename(historyFile, name); err != nil {
-		return false, err
-	}
-	l.log.file.shelf.Drop(name)
-	return true, l.archive.FS.Remove(name)
-}
-
-// nextToArchive returns the file that Archive should move, or none, and the base that covers it.
-func (l *Ledger) nextToArchive() (name string, _ *base, _ error) {
-	l.writing.Lock()
-	defer l.writing.Unlock()
-	a, b, pieces := l.archive, l.log.live.Load(), l.log.file.pieces
-	if a == nil || b == nil || l.failed != nil || l.log.floor.Load() > 0 {
-		return "", nil, nil
-	}
-	a.mu.RLock()
-	i := slices.IndexFunc(pieces, func(p piece) bool { return !a.isFar[p.name] })
-	a.mu.RUnlock()
-	if i < 0 || i+1 == len(pieces) || pieces[i+1].start >= position(b.End, b.Cut-1) {
-		return "", nil, nil
-	}
-	return pieces[i].name, b, a.admit(0)
 }
 
 // touch durably creates an empty file.

@@ -104,7 +104,8 @@ func TestVotesNeedNothingInTheArchiveFromTheStart(t *testing.T) {
 func TestALedgerThatHasLostAFileOfItsArchiveOffersNoBase(t *testing.T) {
 	a := newAged(t, 14, 100)
 	fs := a.withArchive()
-	if len(a.open(archived(fs)).Bases()) == 0 {
+	whole := a.open(archived(fs))
+	if whole.CheckFiles(); len(whole.Bases()) == 0 {
 		t.Fatal("the whole ledger offers none")
 	}
 	a.Must(fs.Remove(filesOf(fs, farFiles)[1]))

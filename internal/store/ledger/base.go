@@ -198,6 +198,8 @@ type bases struct {
 	earlier atomic.Pointer[base]
 	// coming is the base that the ledger is fetching. It has no others meanwhile.
 	coming atomic.Pointer[base]
+	// roomWanted is the room for want of which the next base has not been made, or 0.
+	roomWanted atomic.Int64
 }
 
 // dropBases closes all the bases, and removes their files, but for those of one.
@@ -213,12 +215,13 @@ func (l *Ledger) closeBases() {
 	}
 }
 
-// Bases returns the bases that the ledger offers, newest first. It offers none while it knows of a page that it lacks.
+// Bases returns the bases that the ledger offers, newest first. It offers none while it knows of a page that it lacks,
+// or has yet to see that all its files are there.
 func (l *Ledger) Bases() (offered []wire.Base) {
 	l.paging.RLock()
 	defer l.paging.RUnlock()
 	k := l.Checkpoint()
-	if k == nil || l.log.floor.Load() > 0 || l.log.lacks(0) < k.Pages {
+	if k == nil || !l.filesChecked.Load() || l.log.floor.Load() > 0 || l.log.lacks(0) < k.Pages {
 		return nil
 	}
 	for _, b := range []*base{l.bases.newest.Load(), l.bases.earlier.Load()} {

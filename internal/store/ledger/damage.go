@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"crypto/sha256"
-	"errors"
 	"io"
 	"slices"
 	"sort"
@@ -38,6 +37,22 @@ func (g *log) spoil(page uint64) {
 	}
 }
 
+// spoilRun is spoil for the pages from first up to end.
+func (g *log) spoilRun(first, end uint64) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	from, _ := slices.BinarySearch(g.damaged, first)
+	to, _ := slices.BinarySearch(g.damaged, end)
+	if uint64(to-from) == end-first {
+		return
+	}
+	run := make([]uint64, end-first)
+	for i := range run {
+		run[i] = first + uint64(i)
+	}
+	g.setDamaged(slices.Replace(g.damaged, from, to, run...))
+}
+
 // lacks returns the first page, from one on, that is damaged or is beyond the end.
 func (g *log) lacks(from uint64) uint64 {
 	g.mu.RLock()
@@ -59,36 +74,54 @@ func (g *log) suspect(at place) bool {
 
 // check reads the pages from first on, and notes those that are damaged.
 func (g *log) check(first uint64) error {
-	for {
-		bad, err := g.scan(max(first, g.floor.Load()), g.len(), nil)
-		if err != nil && !errors.Is(err, ErrCorrupt) {
+	for first = max(first, g.floor.Load()); first <= g.len(); {
+		bad, next, err := g.sweep(first, g.len())
+		if err != nil {
 			return err
 		}
-		if err := g.readDamagedHeader(bad); err != nil || bad == g.len() {
-			return err
+		if next == g.len() { // A header that makes no sense may follow the last page.
+			bad, next = append(bad, next), next+1
 		}
-		first = bad + 1
+		for _, page := range bad {
+			if found, err := g.readDamagedHeader(page); err != nil {
+				return err
+			} else if found { // What was known of the later pages was wrong.
+				next = page + 1
+				break
+			}
+		}
+		first = next
 	}
+	return nil
 }
 
 // readDamagedHeader finds the true length and hash of page i, if its rows are sound and only a little of its header is
-// damaged. Without the length, the log could not find any later page. Without the hash, it could prove none of its
-// other pages to a peer.
-func (g *log) readDamagedHeader(i uint64) error {
+// damaged, and reports whether it did. Without the length, the log could not find any later page. Without the hash, it
+// could prove none of its other pages to a peer.
+func (g *log) readDamagedHeader(i uint64) (found bool, _ error) {
 	from := position(g.start(i), i) - headerSize
 	if from+headerSize >= g.file.Size() {
-		return nil
+		return false, nil
 	}
-	data, err := io.ReadAll(disk.Salvage(g.file, from, min(from+headerSize+MaxPage, g.file.Size())))
+	read := func(bytes int64) ([]byte, error) {
+		return io.ReadAll(disk.Salvage(g.file, from, min(from+bytes, g.file.Size())))
+	}
+	data, err := read(headerSize)
 	if err != nil {
-		return err
+		return false, err
+	}
+	if _, _, known := g.entry(i); disk.Blank(data[4:]) || i < g.len() && !resembles(known, record.Digest(data[4:])) {
+		return false, nil // Too little of the header is left, as where a whole file is lost.
+	}
+	if data, err = read(headerSize + MaxPage); err != nil {
+		return false, err
 	}
 	stored, rows, hasher := record.Digest(data[4:]), data[headerSize:], sha256.New()
 	hasher.Write([]byte{merkle.LeafPrefix})
 	for length := 0; ; {
 		_, size, err := cutRow(rows[length:])
 		if err != nil {
-			return nil
+			return false, nil
 		}
 		hasher.Write(rows[length:][:size])
 		length += size
@@ -96,7 +129,7 @@ func (g *log) readDamagedHeader(i uint64) error {
 			g.forget(i)
 			g.add(length, hash)
 			g.spoil(i)
-			return g.readHeaders(nil)
+			return true, g.readHeaders(nil)
 		}
 	}
 }

@@ -74,8 +74,8 @@ func (l *Ledger) heal(cause error) (page uint64, _ error) {
 	}
 	b, err := l.build(l.indexed, k)
 	if err != nil {
-		for page := b.at.Pages; page < l.indexed; page++ { // Each damaged page that is not noted now would cost another rebuild.
-			page, _ = l.log.scan(page, l.indexed, nil)
+		for page := b.at.Pages; page < l.indexed; { // Each damaged page that is not noted now would cost another rebuild.
+			_, page, _ = l.log.sweep(page, l.indexed)
 		}
 		return b.at.Pages, l.incomplete(b.at.Pages, err)
 	}

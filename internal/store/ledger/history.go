@@ -40,18 +40,21 @@ type Fetch func(proof *cert.Checkpoint, into Sink) error
 // CopyHistory adds the newest segment that the ledger lacks, and reports whether it did. It fetches the pages, unless
 // the directory has them all already, as it does if it was seeded. It waits for a checkpoint, which shows that the
 // base's hashes are true. While it checks a seed it calls pause now and then, and stops with its error. One goroutine
-// at a time may call it, and not during Archive. An error loses nothing.
+// at a time may call it. An error loses nothing.
 func (l *Ledger) CopyHistory(fetch Fetch, pause func() error) (copied bool, _ error) {
 	c := l.beginHistory()
 	if c == nil {
 		return false, nil
+	}
+	if err := l.admitSeeds(); err != nil {
+		return false, err
 	}
 	seeded, err := c.readSeed(pause)
 	if err != nil {
 		return false, err
 	}
 	if !seeded {
-		if l.tended && l.roomForHistory() < c.bytes+baseReserve {
+		if l.tended && roomFor(l.fs, historyFile) < c.bytes+baseReserve {
 			return false, errors.New("the disk has no room for the history")
 		}
 		c.table = heldTable{starts: []int64{c.offset}}
@@ -63,15 +66,20 @@ func (l *Ledger) CopyHistory(fetch Fetch, pause func() error) (copied bool, _ er
 			return false, err
 		}
 	}
-	err = l.lowerFloor(c, seeded)
+	if err = l.place(c, seeded); err == nil {
+		err = l.lowerFloor(c)
+	}
 	return err == nil, err
 }
 
-func (l *Ledger) roomForHistory() int64 {
-	if l.archive != nil {
-		return disk.Room(l.archive.far)
+// admitSeeds begins to use the archive, if there is one, since the history goes there.
+func (l *Ledger) admitSeeds() error {
+	if l.archive == nil {
+		return nil
 	}
-	return disk.Room(l.fs)
+	l.archive.moving.Lock()
+	defer l.archive.moving.Unlock()
+	return l.useArchive()
 }
 
 // A historyCopy is the Sink for the pages from the start of a segment to the floor.
@@ -81,6 +89,7 @@ type historyCopy struct {
 	first  uint64
 	offset int64 // of that page
 	bytes  int64 // in all the pages
+	bottom int64 // the position after them
 	proof  cert.Checkpoint
 	table  heldTable // of the pages so far
 	file   io.Writer
@@ -95,7 +104,7 @@ func (l *Ledger) beginHistory() *historyCopy {
 	}
 	first := (floor - 1) >> segmentBits << segmentBits
 	proof := cert.Checkpoint{Pages: floor, LogRoot: g.rootWith(floor, nil)}
-	return &historyCopy{log: g, under: g.live.Load(), first: first, offset: g.start(first), bytes: g.start(floor) - g.start(first), proof: proof}
+	return &historyCopy{log: g, under: g.live.Load(), first: first, offset: g.start(first), bytes: g.start(floor) - g.start(first), bottom: g.file.bottom, proof: proof}
 }
 
 func (c *historyCopy) Lacks() uint64 { return c.first + uint64(c.table.pages()) }
@@ -155,21 +164,30 @@ func (c *historyCopy) isTrue() bool {
 	return subtrees(c.table.hashes.subtree).root(0, floor-c.first) == subtrees(g.subtree).root(c.first, floor)
 }
 
-// lowerFloor adds a segment that has been copied to the log. If a crash comes before the new floor is stored, the next
+// place checks a segment that has been copied, and puts its file among the log's. That may be on a slow disk, so
+// checkpoints go on meanwhile.
+func (l *Ledger) place(c *historyCopy, seeded bool) error {
+	l.paging.RLock()
+	defer l.paging.RUnlock()
+	switch {
+	case l.log.live.Load() != c.under:
+		return ErrStale
+	case !c.isTrue():
+		return fmt.Errorf("%w: pages %d to %d are not where the base says", cert.ErrInvalid, c.first, c.proof.Pages)
+	case seeded:
+		return nil
+	}
+	return l.log.file.insert(historyFile, c.start(), c.bottom)
+}
+
+// lowerFloor adds a segment that is in place to the log. If a crash comes before the new floor is stored, the next
 // start finds the copy as a seed.
-func (l *Ledger) lowerFloor(c *historyCopy, seeded bool) error {
+func (l *Ledger) lowerFloor(c *historyCopy) error {
 	l.writing.Lock()
 	defer l.writing.Unlock()
 	g := l.log
-	switch {
-	case l.failed != nil || g.live.Load() != c.under:
+	if l.failed != nil || g.live.Load() != c.under {
 		return cmp.Or(l.failed, ErrStale)
-	case !c.isTrue():
-		return fmt.Errorf("%w: pages %d to %d are not where the base says", cert.ErrInvalid, c.first, c.proof.Pages)
-	case !seeded:
-		if err := g.file.insert(historyFile, c.start()); err != nil {
-			return err
-		}
 	}
 	if c.table.pages() == segmentPages() {
 		s := g.sealed[c.first>>segmentBits]

@@ -169,9 +169,11 @@ func (m *BaseMaker) readPage(g *log, buf []byte, page uint64) (rows []byte, offs
 func (m *BaseMaker) write() (*base, error) {
 	l := m.l
 	l.tidyBases()
-	if disk.Room(l.fs)-m.due.End+m.due.Waste < baseReserve {
+	if wanted := m.due.End - m.due.Waste + baseReserve; disk.Room(l.fs) < wanted {
+		l.bases.roomWanted.Store(wanted)
 		return nil, errNoRoom
 	}
+	l.bases.roomWanted.Store(0)
 	b, err := l.openBase(m.due, 0)
 	if err != nil {
 		return nil, err

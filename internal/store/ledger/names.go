@@ -16,7 +16,7 @@ import (
 // IsFile reports whether a name is exactly that of one of a ledger's files, finished or not.
 func IsFile(name string) bool {
 	_, isOfBase := baseOfFile(name)
-	return isOfBase || isOfLog(name) || tree.IsImage(name) || floorOfFile(name) > 0 ||
+	return isOfBase || isOfLog(disk.Finished(name)) || tree.IsImage(name) || floorOfFile(name) > 0 ||
 		slices.Contains([]string{headFile, spareFormat.Kind, historyFile, archivedFile}, disk.Finished(name))
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 
 	"github.com/ark-registry/ark/cert"
@@ -146,6 +147,7 @@ func (c *BaseCopy) Lacks() uint64 { return c.b.log.lacks(0) }
 // Extend implements Sink. It returns ErrStale if the ledger no longer wants the base.
 func (c *BaseCopy) Extend(r Range) error {
 	l, g := c.l, c.b.log
+	l.makeRoom(c.b.End - c.b.Waste)
 	l.writing.Lock()
 	defer l.writing.Unlock()
 	switch {
@@ -190,9 +192,6 @@ func (c *BaseCopy) Adopt() error {
 // adoptBase is called with all the locks held. A crash before the floor is stored leaves a download to resume.
 func (l *Ledger) adoptBase(b *base) error {
 	if err := b.seal(); err != nil {
-		return err
-	}
-	if err := l.archive.admit(position(b.End, b.Cut-1)); err != nil {
 		return err
 	}
 	if err := storeFloor(l.fs, b.Cut); err != nil {
@@ -272,7 +271,10 @@ func (l *Ledger) openPages(k *cert.CertifiedCheckpoint) (*cert.CertifiedCheckpoi
 	}
 	b, floor := l.storedBase(names), floorIn(names)
 	if floor == 0 && b != nil && k != nil && k.Pages >= b.Cut {
-		floor = l.floorAfterLoss(b, names)
+		if floor, err = l.floorAfterLoss(b, names); err != nil {
+			b.close()
+			return nil, err
+		}
 	}
 	if floor > 0 && (b == nil || !isFloorOf(b, floor) || b.loadGuide() != nil) {
 		// With a damaged base the log lacks its first pages, as after any other damage. The tables would make it look
@@ -300,21 +302,47 @@ func (l *Ledger) openPages(k *cert.CertifiedCheckpoint) (*cert.CertifiedCheckpoi
 }
 
 // floorAfterLoss handles a log whose first file has gone, as with the archive's disk. It returns the first page of the
-// oldest file that is left, to be the floor, and otherwise 0. Whole segments are then copied again, since mending so
-// much a page at a time would take years.
-func (l *Ledger) floorAfterLoss(b *base, names []string) uint64 {
+// oldest segment that is left whole, or else the base's cut, to be the floor. Whole segments are then copied again,
+// since mending so much a page at a time would take years. It returns 0 for any other log.
+func (l *Ledger) floorAfterLoss(b *base, names []string) (uint64, error) {
 	if slices.Contains(names, logFile) || b.loadGuide() != nil {
-		return 0
+		return 0, nil
 	}
 	for _, s := range b.guide.Load().index().sealed {
 		if pages := (s.number + 1) << segmentBits; slices.Contains(names, pieceAt(position(s.end, pages-1)).name) {
-			return pages
+			return pages, nil
 		}
 	}
-	if slices.Contains(names, pieceAt(position(b.End, b.Cut-1)).name) {
-		return b.Cut
+	switch cut := position(b.End, b.Cut-1); {
+	case slices.Contains(names, pieceAt(cut).name):
+		return b.Cut, nil
+	case l.tended: // Somebody else's directory must not be changed.
+		return b.Cut, splitFile(l.fs, names, cut)
 	}
-	return 0
+	return 0, nil
+}
+
+// splitFile makes a file begin at a position, with whatever the file before has from there on.
+func splitFile(dir disk.FS, names []string, position int64) error {
+	pieces := slices.DeleteFunc(piecesIn(names), func(p piece) bool { return p.start > position })
+	before := pieces[len(pieces)-1]
+	if before.start == 0 { // It is lost.
+		return touch(dir, pieceAt(position).name)
+	}
+	source, err := dir.Open(before.name)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	kept := min(position-before.start, source.Size())
+	err = disk.Replace(dir, pieceAt(position).name, func(file io.Writer) error {
+		_, err := io.Copy(file, disk.Salvage(source, kept, source.Size()))
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return source.Truncate(kept)
 }
 
 func isFloorOf(b *base, floor uint64) bool {

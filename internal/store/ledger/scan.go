@@ -2,6 +2,8 @@ package ledger
 
 import (
 	"cmp"
+	"errors"
+	"slices"
 
 	"github.com/ark-registry/ark/internal/parallel"
 	"github.com/ark-registry/ark/internal/store/tree"
@@ -39,10 +41,10 @@ func (g *log) scanFor(t *tree.Tree, first, end uint64, visit func(entries []tree
 	runs := make([]run, min(scanPages, end-first))
 	var entries []tree.Entry
 	for first < end {
-		count := 0
-		for page := first; page < end && count < len(runs); count++ {
-			runs[count].next, runs[count].end = page, max(page+1, g.fit(page, end, MaxPage))
-			page = runs[count].end
+		bounds := g.runs(first, end)
+		count := len(bounds) - 1
+		for i := range count {
+			runs[i].next, runs[i].end = bounds[i], bounds[i+1]
 		}
 		parallel.For(count, true, func(i int) { read(&runs[i]) })
 		var err error
@@ -58,4 +60,30 @@ func (g *log) scanFor(t *tree.Tree, first, end uint64, visit func(entries []tree
 		}
 	}
 	return first, nil
+}
+
+// runs cuts the next pages, from first on and up to end, into runs to be read side by side. It returns their bounds.
+func (g *log) runs(first, end uint64) []uint64 {
+	bounds := []uint64{first}
+	for first < end && len(bounds) <= scanPages {
+		first = max(first+1, g.fit(first, end, MaxPage))
+		bounds = append(bounds, first)
+	}
+	return bounds
+}
+
+// sweep checks the next pages, from first on and up to end, and returns the damaged ones and how far it came. Unlike
+// scan it goes on after a damaged page, so that none is read twice.
+func (g *log) sweep(first, end uint64) (bad []uint64, next uint64, _ error) {
+	bounds := g.runs(first, end)
+	found, failures := make([][]uint64, len(bounds)-1), make([]error, len(bounds)-1)
+	parallel.For(len(found), true, func(i int) {
+		var rows []byte
+		for page := bounds[i]; page < bounds[i+1] && failures[i] == nil; page++ {
+			if rows, failures[i] = g.readPage(rows, page); errors.Is(failures[i], ErrCorrupt) {
+				found[i], failures[i] = append(found[i], page), nil
+			}
+		}
+	})
+	return slices.Concat(found...), bounds[len(found)], cmp.Or(failures...)
 }

@@ -158,6 +158,11 @@ func (l *Ledger) goesOn(err error) bool {
 // CheckPages checks the next few of the pages that OpenToServe did not read, and reports whether there were any. Gaps then has those that
 // are damaged. One goroutine at a time may call it.
 func (l *Ledger) CheckPages() bool {
+	if !l.roundBegun {
+		l.roundBegun = true
+		l.CheckFiles()
+		return true
+	}
 	l.paging.RLock()
 	defer l.paging.RUnlock()
 	if l.checkBase() { // It comes first, since votes may need it, and a long history takes weeks.
@@ -198,5 +203,5 @@ func (l *Ledger) checkBase() bool {
 
 // Recheck has CheckPages go through all the pages once more. It is for the goroutine that calls CheckPages.
 func (l *Ledger) Recheck() {
-	l.checked, l.baseChecked, l.endsChecked, l.unchecked = 0, 0, 0, l.log.len()
+	l.checked, l.baseChecked, l.endsChecked, l.unchecked, l.roundBegun = 0, 0, 0, l.log.len(), false
 }

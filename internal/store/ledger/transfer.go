@@ -113,6 +113,12 @@ func (l *Ledger) Held() uint64 {
 // Extend adds those pages of r that the ledger lacks, and mends those that are damaged. It returns ErrIncomplete if r starts beyond its end,
 // and ErrExcluded if the ledger could never advance over them.
 func (l *Ledger) Extend(r Range) error {
+	if l.archive != nil {
+		l.makeRoom(l.backlog() + int64(r.bytes))
+		if err := l.mendArchived(r); err != nil {
+			return err
+		}
+	}
 	l.writing.Lock()
 	defer l.writing.Unlock()
 	switch now := l.Checkpoint(); {
@@ -126,6 +132,17 @@ func (l *Ledger) Extend(r Range) error {
 		l.wake()
 	}
 	return l.failed
+}
+
+// backlog returns the bytes that a download has added beyond the checkpoint, or has yet to mend.
+func (l *Ledger) backlog() int64 {
+	l.paging.RLock()
+	defer l.paging.RUnlock()
+	first, end := l.log.floor.Load(), l.log.len()
+	if k := l.Checkpoint(); k != nil {
+		first = min(max(first, k.Pages), end)
+	}
+	return l.log.start(end) - l.log.start(first) + l.log.damagedBytes()
 }
 
 // fill puts pages, of which the first has the number given, wherever the log has a damaged one or none.
