@@ -9,6 +9,10 @@ tests:
       - {series: 'ark_operator_disk_free_bytes{instance="full", dir="archive"}', values: 4000000000x30}
       - {series: 'ark_operator_history_missing_bytes{instance="newcomer"}', values: 9000000-1000x30}
       - {series: 'ark_operator_history_missing_bytes{instance="roomy"}', values: 9000000x10 0x19}
+      - {series: 'ark_operator_archive_silent_seconds{instance="hung"}', values: 0+60x30}
+      - {series: 'ark_operator_archive_silent_seconds{instance="roomy"}', values: 4x30}
+      - {series: 'ark_operator_opening{instance="stuck"}', values: 1x30}
+      - {series: 'ark_operator_opening{instance="roomy"}', values: 1 0x29}
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 30m
@@ -16,6 +20,8 @@ tests:
           - {labels: '{alertname="ArkDiskFilling", instance="filling"}', value: 1}
           - {labels: '{alertname="ArkDiskFilling", instance="full"}', value: 1}
           - {labels: '{alertname="ArkHistoryMissing", instance="newcomer"}', value: 1}
+          - {labels: '{alertname="ArkArchiveHung", instance="hung"}', value: 1}
+          - {labels: '{alertname="ArkOperatorDown", instance="stuck"}', value: 1}
 
   - interval: 1m
     input_series:

@@ -118,7 +118,7 @@ func (wr *Writer) canSpare(ctx context.Context, change *record.Record, waived wa
 	for _, a := range accounts {
 		was, will := a.Operator, next.Operators[a.Seat]
 		stays := was.Key == will.Key && was.SealingKey == will.SealingKey && was.Addrs[a.Shard] == will.Addrs[a.Shard]
-		if a.State == wire.Live.String() && (stays || waived.handover && !handedOver[a.Shard]) {
+		if a.State == wire.Live.String() && a.Awaits == "" && (stays || waived.handover && !handedOver[a.Shard]) {
 			staying[a.Shard]++
 			handedOver[a.Shard] = handedOver[a.Shard] || !stays
 		}

@@ -44,8 +44,6 @@ func (s *OperatorSetup) OpenArchive() (_ disk.FS, done func(), _ error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := s.writeLabel(dir); err != nil {
-		return nil, nil, errors.Join(err, dir.Close())
-	}
+	_ = s.writeLabel(dir) // No vote needs an archive that takes writes, and the work that does reports it.
 	return dir, func() { dir.Close() }, nil
 }

@@ -2,7 +2,6 @@ package serve
 
 import (
 	"context"
-	"errors"
 	"net"
 	"net/http"
 	"net/netip"
@@ -59,7 +58,11 @@ func (a *App) runMirror(ctx context.Context, v *cert.Verifier, m *mirrorServer) 
 		return a.serve(ctx, config.Log{}, func(s *service) error {
 			s.log.Info("starting", "registry", v.ID(), "addr", m.Listener.Addr().String(), "data", m.data)
 			s.warnOfSystem()
-			m.Log, m.Metrics, m.Watch = s.log, s.metrics, func(h mirror.Health) { m.health.Store(&h) }
+			opened := a.Opening()
+			if err := s.ctx.Err(); err != nil {
+				return err
+			}
+			m.Log, m.Metrics, m.Watch = s.log, s.metrics, func(h mirror.Health) { opened(); m.health.Store(&h) }
 			s.tasks.Go(func() error { return mirror.Run(s.ctx, m.Config) })
 			site := http.NewServeMux()
 			site.Handle("/", httpapi.New(c, m.Seat))
@@ -79,7 +82,7 @@ func (m *mirrorServer) probe(check func(mirror.Health) error) func() error {
 		if h := m.health.Load(); h != nil {
 			return check(*h)
 		}
-		return errors.New("starting")
+		return errOpening
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
@@ -273,11 +274,8 @@ func (a *App) runOperator(ctx context.Context, setup *OperatorSetup) error {
 			"If the other operators confirm that it never has, make that file empty. Only before a key's very first start, use \"ark operator init\".",
 			setup.Data, setup.Keep, setup.adviseOnRosters())
 	}
-	archive, closeArchive, err := setup.OpenArchive()
-	if err != nil {
-		return err
-	}
-	defer closeArchive()
+	closeArchive := func() {}
+	defer func() { closeArchive() }()
 	listener, err := net.Listen("tcp", setup.Listen)
 	if err != nil {
 		return err
@@ -288,6 +286,10 @@ func (a *App) runOperator(ctx context.Context, setup *OperatorSetup) error {
 	return a.serveLabelled(ctx, setup.Log, prometheus.Labels{"shard": strconv.Itoa(setup.Shard)}, func(s *service) error {
 		s.log.Info("starting", "version", buildinfo.Version(), "registry", setup.Registry.ID(), "key", setup.PrivateKey.Public(), "shard", setup.Shard, "addr", listener.Addr().String())
 		s.warnOfSystem()
+		var running atomic.Pointer[operator.Operator]
+		if err := s.serveOperatorAdmin(setup, &running); err != nil {
+			return err
+		}
 		if data.Verdict() != custody.Current {
 			s.log.Info("the operator has no log, and begins at the newest roster that it has kept or been handed", "roster", setup.rosters.Roster().Version())
 			if err := setup.awaitAlone(s.ctx, s.log, data.Finding); err != nil {
@@ -304,6 +306,17 @@ func (a *App) runOperator(ctx context.Context, setup *OperatorSetup) error {
 		if curves.Check != nil {
 			s.log.Info("vector_curves is on, and has passed its self-test")
 		}
+		opened := a.Opening()
+		defer opened()
+		if err := s.ctx.Err(); err != nil {
+			return err
+		}
+		s.log.Info("reading the ledger", "data", setup.Data, "archive", setup.Archive)
+		archive, done, err := setup.OpenArchive()
+		if err != nil {
+			return err
+		}
+		closeArchive = done
 		var o *operator.Operator
 		o, err = operator.New(operator.Config{
 			Genesis: setup.Registry, Key: setup.PrivateKey, Shard: setup.Shard, FS: data, Guard: data.Guard, Archive: archive, Listener: listener,
@@ -319,7 +332,7 @@ func (a *App) runOperator(ctx context.Context, setup *OperatorSetup) error {
 			Proven:    noteProven(s, data),
 			IsTrueEnd: func(end record.Digest) bool { return end == setup.trueEnd },
 		})
-		if errors.Is(err, ledger.ErrArchived) {
+		if opened(); errors.Is(err, ledger.ErrArchived) {
 			return errArchiveNotNamed
 		} else if err != nil {
 			return err
@@ -345,7 +358,7 @@ func (a *App) runOperator(ctx context.Context, setup *OperatorSetup) error {
 		s.tasks.Go(func() error {
 			return data.TakeVouches(s.ctx, func() { s.log.Info("an administrator has vouched that this machine has not been restored") })
 		})
-		ready := readiness{size: setup.rosters.Size()}
-		return s.serveAdmin(setup.Admin, func() error { return ready.check(o.Status()) })
+		running.Store(o)
+		return nil
 	})
 }

@@ -79,8 +79,8 @@ func (a *App) makeKits(in *installation) (kits []string, _ error) {
 	return kits, nil
 }
 
-// kit returns an archive of all that a relay needs, and its warrant's file. The archive has no entries for directories,
-// since unpacking one would change the mode of a directory that the machine has already.
+// kit returns an archive of all that a relay needs, and its warrant's file. The archive has no entries for the system's
+// directories, whose modes tar would change. It has one for ours, which the relay must read whatever root's umask is.
 func (in *installation) kit(relay certifyFlags) (archive, warrant []byte, _ error) {
 	key, keyText, err := keyfile.New()
 	if err != nil {
@@ -89,6 +89,9 @@ func (in *installation) kit(relay certifyFlags) (archive, warrant []byte, _ erro
 	warrant = relay.sign(in.registry.ID(), in.key, key.Public()).text()
 	var kit bytes.Buffer
 	w := tar.NewWriter(&kit)
+	if err := w.WriteHeader(&tar.Header{Typeflag: tar.TypeDir, Name: home.SystemDir[1:] + "/", Mode: 0o755, ModTime: time.Now().Truncate(time.Second)}); err != nil {
+		return nil, nil, err
+	}
 	for _, file := range append(slices.Clone(in.public),
 		placed{home.SystemDir + "/relay.key", keyText, 0o600},
 		placed{home.SystemDir + "/relay.warrant", warrant, 0o644},

@@ -175,7 +175,7 @@ func (a *App) readStatement(s *OperatorSetup, q sponsors.Query) (view statementV
 	now := time.Now()
 	statement.Behind = statement.Behind && q.From.Before(now) // Nothing can be missing of a period that has yet to begin.
 	if isOver := !q.To.After(now); statement.Behind && (isOver || statement.Until.IsZero()) {
-		return view, exit.Errorf(exit.Unavailable, "this operator has yet to catch up with the bills of that period: run it until it is live, "+
+		return view, exit.Errorf(exit.Unavailable, "this operator has yet to catch up with the bills of that period: run it until it is live and has its history, "+
 			"or have another operator give the statement with --seat")
 	}
 	for _, name := range statement.Damaged {
@@ -247,6 +247,10 @@ func (a *App) showStatement(all Setups, q sponsors.Query, asCSV bool) error {
 func (a *App) printStatementRows(shards []statementView) {
 	rows := [][]string{{"from", "to", "shard", "sponsor", "key", "claims", "units"}}
 	for _, s := range shards {
+		if !s.AsOf.IsZero() { // A row must not claim a period that it does not cover.
+			s.To = s.AsOf
+			a.Notef("the period is not over, and the counts of shard %d are as of %s", *s.Shard, shell.DescribeMoment(s.AsOf))
+		}
 		for _, l := range s.Sponsors {
 			rows = append(rows, []string{s.From.Format(time.RFC3339), s.To.Format(time.RFC3339), strconv.Itoa(*s.Shard), l.Sponsor, l.Key, fmt.Sprint(l.Claims), fmt.Sprint(l.Units)})
 		}

@@ -11,12 +11,10 @@ import (
 	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/internal/core/node"
 	"github.com/ark-registry/ark/internal/core/signer"
-	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/store/custody"
 	"github.com/ark-registry/ark/internal/store/disk"
 	"github.com/ark-registry/ark/internal/store/wal"
 	"github.com/ark-registry/ark/record"
-	"github.com/ark-registry/ark/roster"
 )
 
 // vouchWait is how long "vouch" waits for a running operator, which answers within a moment unless its machine is starved.
@@ -100,24 +98,4 @@ func noteProven(s *service, data *custody.Dir) func(*node.Grant) {
 			s.tasks.Go(func() error { return err })
 		}
 	}
-}
-
-// A readiness answers /readyz for an operator. Tools for rolling restarts take that to mean that the next operator may
-// be stopped, so it is false until this one fully counts again.
-type readiness struct{ size roster.Size }
-
-// check returns an error for an operator that votes but is unproven, since that still counts among the four faults. It
-// does the same for one that does not hear from a quorum, whether it has just been restarted or has been cut off.
-func (r readiness) check(status wire.Status) error {
-	switch {
-	case status.Awaits != wire.Nothing:
-		return errors.New("starting, and awaits " + status.Awaits.String())
-	case status.State != wire.Live:
-		return errors.New(status.State.String())
-	case status.Unproven:
-		return errors.New("live, but not yet granted")
-	case status.Present.Len() < r.size.Quorum():
-		return errors.New("hears from too few peers")
-	}
-	return nil
 }

@@ -11,6 +11,7 @@ import (
 	"io"
 	"os"
 	"strings"
+	"sync/atomic"
 
 	"github.com/spf13/cobra"
 
@@ -31,13 +32,14 @@ type Shell struct {
 	Unprinted error // why a result could not be written
 
 	interrupted <-chan struct{} // closed by Ctrl-C
+	isOpening   atomic.Bool     // see Opening
 	began       bool            // the command line was understood
 	spools      []*spool.Writer // Stdout and Stderr, once the command has turned out to be a server
 }
 
 // Run carries out a command line, reports its error if it has one, and returns its exit code.
 func (sh *Shell) Run(root *cobra.Command, args []string) exit.Code {
-	ctx, stop := watchSignals()
+	ctx, stop := sh.watchSignals()
 	defer stop()
 	defer sh.flushOutput()
 	sh.interrupted = ctx.Done()

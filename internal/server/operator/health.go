@@ -29,8 +29,7 @@ const (
 // wait behind them.
 var probedLink = linkID{channel: wire.Unsealing}
 
-// votesLink is the connection for votes. While it is down, this operator counts for nothing at that peer.
-var votesLink = linkID{channel: wire.Votes}
+var errDialling = errors.New("the first attempt to connect is still under way")
 
 var errSilent = errors.New("it is connected but does not answer: it has stalled, or packets are being dropped")
 
@@ -38,15 +37,15 @@ var errSilent = errors.New("it is connected but does not answer: it has stalled,
 type health struct {
 	mu         sync.Mutex
 	faults     map[linkID]error // why each connection that is down is so
-	probed     transport.Conn   // the connection that probes go on, while it is up
-	askedAt    time.Time        // when the probe that awaits its answer was sent, or zero
-	owedSince  time.Time        // when a probe was sent that was lost with its connection, until another is answered
+	isUp       map[linkID]bool
+	upUntil    map[linkID]time.Time // when each last went down, if it has ever been up
+	probed     transport.Conn       // the connection that probes go on, while it is up
+	askedAt    time.Time            // when the probe that awaits its answer was sent, or zero
+	owedSince  time.Time            // when a probe was sent that was lost with its connection, until another is answered
 	nextProbe  time.Time
 	roundTrip  time.Duration // of the last probe, or 0 if there has been none on this connection
 	release    string        // the peer's version of the software, by its own word
 	downSince  time.Time
-	voting     bool      // votesLink is up
-	votedUntil time.Time // when it last went down
 	complained time.Time
 }
 
@@ -54,8 +53,10 @@ type health struct {
 func (h *health) up(now time.Time, id linkID, conn transport.Conn) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	delete(h.faults, id)
-	h.voting = h.voting || id == votesLink
+	if delete(h.faults, id); h.isUp == nil {
+		h.isUp = map[linkID]bool{}
+	}
+	h.isUp[id] = true
 	if id == probedLink {
 		h.probed = conn
 		h.probe(now)
@@ -67,12 +68,13 @@ func (h *health) down(id linkID, why error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.faults == nil {
-		h.faults = map[linkID]error{}
+		h.faults, h.upUntil = map[linkID]error{}, map[linkID]time.Time{}
 	}
+	if h.isUp[id] {
+		h.upUntil[id] = time.Now()
+	}
+	delete(h.isUp, id)
 	h.faults[id] = fmt.Errorf("%v: %w", id.channel, why)
-	if id == votesLink && h.voting {
-		h.voting, h.votedUntil = false, time.Now()
-	}
 	if id == probedLink {
 		h.owedSince = cmp.Or(h.owedSince, h.askedAt)
 		h.probed, h.askedAt, h.roundTrip = nil, time.Time{}, 0
@@ -111,12 +113,18 @@ func (h *health) fault(now time.Time) error {
 	return nil
 }
 
-// isUnheard reports whether this operator's votes have never reached the peer, or have not for some time.
+// isUnheard reports whether any connection to the peer has never been up, or has not for some time. Votes alone
+// are not enough, since no write is saved without this operator's receipts and shares.
 func (h *health) isUnheard(now time.Time) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	asked := cmp.Or(h.owedSince, h.askedAt)
-	return !asked.IsZero() && now.Sub(asked) > probePatience || h.faults[votesLink] != nil && now.Sub(h.votedUntil) > probePatience
+	for id := range h.faults {
+		if now.Sub(h.upUntil[id]) > probePatience {
+			return true
+		}
+	}
+	return !asked.IsZero() && now.Sub(asked) > probePatience
 }
 
 // account returns the link's round trip, which is 0 unless the link is sound, and the release that the peer last named.

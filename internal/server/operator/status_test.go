@@ -37,16 +37,29 @@ func TestAnOperatorWhoseLoopStandsSaysThatItHearsFromNoPeer(t *testing.T) {
 	})
 }
 
+var votesLink = linkID{channel: wire.Votes}
+
 func TestASilentPeerStaysUnreachedWhenItsConnectionsBreak(t *testing.T) {
-	h := health{voting: true, askedAt: time.Now().Add(-2 * probePatience)}
+	h := health{askedAt: time.Now().Add(-2 * probePatience)}
 	for _, id := range []linkID{probedLink, votesLink} {
 		if h.down(id, errSilent); !h.isUnheard(time.Now()) {
 			t.Errorf("it counts as reached once %v is down", id.channel)
 		}
 	}
 	h.up(time.Now(), votesLink, nil)
+	h.up(time.Now(), probedLink, nil)
 	h.askedAt = time.Now()
 	if h.answered(time.Now(), new(wire.Status)); h.isUnheard(time.Now()) {
 		t.Error("it counts as unreached after it has answered")
+	}
+}
+
+func TestAPeerIsNotReachedByVotesAlone(t *testing.T) {
+	for _, id := range linkIDs {
+		var h health
+		h.down(id, errDialling)
+		if h.down(id, errors.New("no such host")); !h.isUnheard(time.Now()) {
+			t.Errorf("it counts as reached although %v has never been up", id.channel)
+		}
 	}
 }

@@ -76,6 +76,9 @@ func (o *Operator) noteHeld(seat int, k *cert.CertifiedCheckpoint) {
 // it waits until five seats have shown that checkpoint or a later one. One of those is honest, and will hand it on.
 func (o *Operator) nodeStatus() wire.Status {
 	status := o.node.Status()
+	if status.State == wire.Live && o.node.Trails() {
+		status.State = wire.Recovering
+	}
 	if status.State != wire.Retired {
 		return status
 	}

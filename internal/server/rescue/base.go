@@ -79,7 +79,7 @@ func newestLedger(v *cert.Verifier, shard int, dirs []disk.FS) (*ledger.Ledger, 
 
 // openCopy opens a ledger that may be anyone's, and changes none of its files. If it is damaged, the pages of others stand in.
 func openCopy(dir disk.FS, v *cert.Verifier, shard int, others ...disk.FS) (*ledger.Ledger, error) {
-	view, err := disk.Scratch(dir)
+	view, err := disk.Scratch(withArchive(dir, others))
 	if err != nil {
 		return nil, err
 	}
@@ -94,12 +94,25 @@ func openCopy(dir disk.FS, v *cert.Verifier, shard int, others ...disk.FS) (*led
 	return l, nil
 }
 
+// withArchive joins a data directory with the first of some others that can be its archive. The pages are checked like
+// any others, so a wrong guess only makes the ledger seem damaged.
+func withArchive(dir disk.FS, others []disk.FS) disk.FS {
+	for _, other := range others {
+		if ledger.MayBeArchiveOf(other, dir) {
+			if whole, err := ledger.WithArchive(dir, other); err == nil {
+				return whole
+			}
+		}
+	}
+	return dir
+}
+
 // withHistory finds a whole ledger to use in place of a newcomer's, which lacks its old pages. It returns a view of
 // another that has those, brought to the same checkpoint, or else the newcomer's own.
 func withHistory(newcomer *ledger.Ledger, v *cert.Verifier, shard int, others []disk.FS) *ledger.Ledger {
 	k := newcomer.Checkpoint()
 	for _, other := range others {
-		view, err := disk.Scratch(other)
+		view, err := disk.Scratch(withArchive(other, others))
 		if err != nil {
 			continue
 		}

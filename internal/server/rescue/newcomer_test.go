@@ -8,6 +8,7 @@ import (
 
 	"github.com/ark-registry/ark/internal/lab/faultfs"
 	"github.com/ark-registry/ark/internal/store/disk"
+	"github.com/ark-registry/ark/internal/store/ledger"
 	"github.com/ark-registry/ark/internal/store/ledger/ledgertest"
 )
 
@@ -31,5 +32,31 @@ func TestANewcomersCheckpointIsKeptWithAnotherLedgersHistory(t *testing.T) {
 	history, err := kept.History(first.Slot(), 1)
 	if g.Must(err); kept.Checkpoint().Checkpoint != k.Checkpoint || history[0].Digest() != first.Digest() || !maps.Equal(before, older.Contents()) {
 		t.Errorf("it keeps checkpoint %d of %d", kept.Checkpoint().Number, k.Number)
+	}
+}
+
+func TestAnOperatorsDataAndArchiveMayBeNamedApart(t *testing.T) {
+	g, near, far := ledgertest.New(t, 1), faultfs.NewMemory(), faultfs.NewMemory()
+	peer, newest := g.Open(faultfs.NewMemory()), g.Claims(0, 1, 100)[0]
+	age := func(l *ledger.Ledger) {
+		for range 10 {
+			g.Commit(l, newest)
+			newest = g.Next(newest)
+		}
+		g.Must(ledgertest.Repeat(l.BaseMaker(500, ledgertest.NoPause).Make))
+	}
+	age(peer)
+	whole, err := ledger.WithArchive(near, far)
+	g.Must(err)
+	l := g.Open(whole)
+	g.Must(errors.Join(ledgertest.TakeBase(l, peer), ledgertest.Copy(l, peer, peer.Checkpoint())))
+	g.Must(ledgertest.Repeat(func() (bool, error) { return ledgertest.CopySegment(l, peer) }))
+	age(l)
+
+	stranger := faultfs.NewMemory()
+	stranger.Put("ledger-pages", "another shard's archive")
+	kept, err := newestLedger(g.Verifier, 0, []disk.FS{stranger, far, near})
+	if g.Must(err); kept.Checkpoint().Checkpoint != l.Checkpoint().Checkpoint {
+		t.Errorf("it keeps checkpoint %d of %d", kept.Checkpoint().Number, l.Checkpoint().Number)
 	}
 }

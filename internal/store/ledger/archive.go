@@ -20,6 +20,21 @@ var ErrArchived = errors.New("the ledger's old segments are in an archive, which
 // UsesArchive reports whether the ledger in a directory with these files has an archive in use.
 func UsesArchive(names []string) bool { return slices.Contains(names, archivedFile) }
 
+// MayBeArchiveOf reports whether one directory has no checkpoint, and has files of pages that end just where those of
+// another begin, which has used an archive. So the archives of other shards are told apart.
+func MayBeArchiveOf(far, near disk.FS) bool {
+	names, _ := near.List()
+	farNames, _ := far.List()
+	own := piecesIn(names)
+	if !UsesArchive(names) || slices.Contains(names, logFile) || len(own) < 2 || slices.Contains(farNames, headFile) {
+		return false
+	}
+	return slices.ContainsFunc(piecesIn(farNames), func(p piece) bool {
+		size, _ := sizeOf(far, farNames, p.name)
+		return p.start+size == own[1].start
+	})
+}
+
 // earlierFiles is put before the name of a file of pages that the archive had when it came into use, and that is no
 // seed. Nothing would check such a file, so it is kept only until the log has those pages again.
 const earlierFiles = "earlier-"
