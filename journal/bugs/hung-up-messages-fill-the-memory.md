@@ -10,6 +10,8 @@
 
 **The fix.** Each connection has a context that closing cancels, and its handler waits under no other. The events that may wait are counted for each seat and channel, and for each seat's mirrors, so a new connection brings no more room.
 
+Two more bounds counted the wrong thing. A seat's 128 MB of buffers counted a message's bytes, and 99 MB of reports took 234 MB once decoded. Such types now count eight times. And a liar could leave 16 MB half sent on each of the fifteen connections that an operator makes to it. Only one of those now takes more than 1 MB.
+
 **The cost.** A message is dropped if its connection is closed while it waits. The peer sends it again, as after any broken connection.
 
-**The test.** `TestNoHandlerOutlivesItsConnection` in internal/server/operator.
+**The tests.** `TestNoHandlerOutlivesItsConnection` and `TestMessagesThatWaitAreBoundedByWhatTheyTakeOnceDecoded` in internal/server/operator. `TestALiarCannotFillAnOperator` in internal/lab/flood looks for more of the kind.

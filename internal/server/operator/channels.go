@@ -56,7 +56,8 @@ const (
 	peerMessageBytes = wire.MaxSnapshot
 	// largestColumn is the size of one operator's shares at the end of a full window. They are one message, however narrow the lanes are.
 	largestColumn = executor.MostWaiting * seal.ShareSize
-	// newsMessageBytes bounds a message that comes back on a connection on which this operator speaks.
+	// newsMessageBytes bounds the changes of roster that come back on one of the connections on which this operator speaks
+	// to a peer. The others take no more than a stranger's, or a liar could leave that much half sent on each.
 	newsMessageBytes = 16 * mib
 	// budgetSeconds is how many seconds' worth of its budgets a peer can save up. That covers what a link holds after a stall.
 	budgetSeconds = 4

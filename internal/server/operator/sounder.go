@@ -46,7 +46,7 @@ type ping struct {
 // sound keeps up a sounder's connection to a seat until the operator stops.
 func (o *Operator) sound(s *sounder, seat int) {
 	dial := func(ctx context.Context) (transport.Conn, error) {
-		return o.wrap(o.dialPeerWith(ctx, seat, transport.Limits{Message: newsMessageBytes, Queue: 1 << 20, Rate: newsRate}))
+		return o.wrap(o.dialPeerWith(ctx, seat, transport.Limits{Message: strangerMessageBytes, Queue: 1 << 20, Rate: newsRate}))
 	}
 	transport.Redial(o.ctx, dial, func(conn transport.Conn) {
 		s.use(conn)
