@@ -1,7 +1,6 @@
 package write
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -173,31 +172,4 @@ func nextReply(link transport.Conn) wire.Message {
 			return m
 		}
 	}
-}
-
-// newestByShard orders certificates by when they were signed, as far as their headers show that.
-func (wr *Writer) newestByShard(all []*cert.Certified) [][]*cert.Certified {
-	signed := func(c *cert.Certified) *cert.Header {
-		q := c.Certificate
-		if q == nil && c.Checkpoint != nil {
-			q = c.Checkpoint.Certificate
-		}
-		if q == nil || len(q.Members) == 0 {
-			return new(cert.Header)
-		}
-		// An operator numbers its batches from 1 in each epoch, and all operators sign at much the same rate. So batch
-		// numbers order certificates roughly by time.
-		byNumber := func(m, n cert.Member) int { return cmp.Compare(m.Header.Number, n.Header.Number) }
-		return slices.MaxFunc(q.Members, byNumber).Header
-	}
-	byShard := make([][]*cert.Certified, len(wr.Shards))
-	for _, c := range slices.SortedFunc(slices.Values(all), func(a, b *cert.Certified) int {
-		x, y := signed(a), signed(b)
-		return cmp.Or(cmp.Compare(y.Roster, x.Roster), cmp.Compare(y.Epoch, x.Epoch), cmp.Compare(y.Number, x.Number))
-	}) {
-		if shard := wr.ShardOf(c.Record.Slot().Name).Number; len(byShard[shard]) < maxHandedIn {
-			byShard[shard] = append(byShard[shard], c)
-		}
-	}
-	return byShard
 }

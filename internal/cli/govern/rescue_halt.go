@@ -19,6 +19,7 @@ import (
 	"github.com/ark-registry/ark/internal/server/rescue"
 	"github.com/ark-registry/ark/internal/store/custody"
 	"github.com/ark-registry/ark/internal/store/files"
+	"github.com/ark-registry/ark/internal/store/ledger"
 )
 
 func (a *App) rescueHaltCommand() *cobra.Command {
@@ -114,8 +115,6 @@ func (a *App) haltShard(h *halted) (err error) {
 
 // collect takes clients' certificates for a while, in all the shards at once.
 func (a *App) collect(ctx context.Context, shards []*halted, wait time.Duration) {
-	ctx, cancel := context.WithTimeout(ctx, wait)
-	defer cancel()
 	var collecting sync.WaitGroup
 	for _, h := range shards {
 		listener, err := net.Listen("tcp", h.Listen)
@@ -124,10 +123,28 @@ func (a *App) collect(ctx context.Context, shards []*halted, wait time.Duration)
 			continue
 		}
 		defer listener.Close()
+		l, closeLedger := h.openLedger()
+		defer closeLedger()
+		ctx, cancel := context.WithTimeout(ctx, wait)
+		defer cancel()
 		a.Notef("Halted. Taking the certificates that clients hand in at %s, for %v.", h.Listen, wait)
-		collecting.Go(func() { h.collected, h.err = rescue.Collect(ctx, listener, h.data, h.Registry, h.PrivateKey, h.survey) })
+		collecting.Go(func() { h.collected, h.err = rescue.Collect(ctx, listener, h.data, h.Registry, h.PrivateKey, h.survey, l) })
 	}
 	collecting.Wait()
+}
+
+// openLedger returns the shard's ledger, or nil if that cannot be used.
+func (h *halted) openLedger() (_ *ledger.Ledger, closeAll func()) {
+	archive, closeArchive, err := h.OpenArchive()
+	if err != nil {
+		return nil, func() {}
+	}
+	if whole, err := ledger.WithArchive(h.data, archive); err == nil {
+		if l := rescue.OpenLedger(whole, h.Registry, h.survey); l != nil {
+			return l, func() { l.Close(); closeArchive() }
+		}
+	}
+	return nil, func() { closeArchive() }
 }
 
 // finishHalt writes a shard's survey, with the certificates that have been handed in.

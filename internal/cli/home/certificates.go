@@ -1,7 +1,6 @@
 package home
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -85,7 +84,6 @@ func (h *Home) LastKept(v *cert.Verifier, name string) (*record.Record, error) {
 // has been told its path. A packed one is only staged for the next commit, and leaves out the changes of roster, which
 // the home has anyway. See package namefiles for the two forms.
 func (h *Home) WriteCertificate(v *cert.Verifier, name, file string, contents cert.File) error {
-	cmp.Or(h.whole, h).recent.add(name, file)
 	path := h.NamePath(v, name, file)
 	if _, err := os.Lstat(path); err == nil || h.Files(v).Form() == namefiles.Loose {
 		return certfile.Write(v, path, contents)
@@ -117,6 +115,7 @@ func (h *Home) KeepCertificate(v *cert.Verifier, certified *cert.Certified) (pat
 	} else if _, notLoose := os.Lstat(h.NamePath(v, r.Name, file)); err != nil && notLoose != nil && !errors.Is(err, fs.ErrNotExist) {
 		return "", err // For a loose file, WriteCertificate gives a clearer error.
 	}
+	defer h.noteRecent(v, keptFile{r.Name, file})
 	return h.NamePath(v, r.Name, file), h.WriteCertificate(v, r.Name, file, cert.File{Certificates: []*cert.Certified{certified}})
 }
 

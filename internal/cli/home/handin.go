@@ -3,7 +3,6 @@ package home
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
@@ -26,8 +25,6 @@ const (
 	// readingTime bounds the reading of certificates from disk. A registrar's home has so many that to read them all
 	// would take longer than the operator waits.
 	readingTime = 4 * time.Second
-	// maxRecent is how many of the certificates that this run has stored are read before any other.
-	maxRecent = 16 << 10
 )
 
 // HandInOnHalt watches for a halt until stop is called. It is for a gateway that keeps its certificates in the home.
@@ -61,27 +58,6 @@ func (h *Home) handIn(ctx context.Context, c *client.Client) {
 	}
 }
 
-// A keptFile is one of a name's files of certificates.
-type keptFile struct{ name, file string }
-
-// recentFiles are the last that this run has stored.
-type recentFiles struct {
-	mu    sync.Mutex
-	files []keptFile
-}
-
-func (r *recentFiles) add(name, file string) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.files = append(r.files[max(0, len(r.files)+1-maxRecent):], keptFile{name, file})
-}
-
-func (r *recentFiles) all() []keptFile {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return slices.Clone(r.files)
-}
-
 // allCertificates returns the recent ones, and as many others as can be read in time.
 func (h *Home) allCertificates(ctx context.Context, v *cert.Verifier) (all []*cert.Certified) {
 	read := func(ctx context.Context, files []keptFile) {
@@ -97,8 +73,8 @@ func (h *Home) allCertificates(ctx context.Context, v *cert.Verifier) (all []*ce
 	}
 	brief, cancel := context.WithTimeout(ctx, readingTime)
 	defer cancel()
-	recent, isRead := h.recent.all(), map[keptFile]bool{}
-	if read(ctx, recent); len(recent) == maxRecent {
+	recent, isRead := h.recentFiles(v), map[keptFile]bool{}
+	if read(ctx, recent); len(all) >= maxRecent {
 		return all
 	}
 	for _, file := range recent {

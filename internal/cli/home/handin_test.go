@@ -32,7 +32,7 @@ func TestAGatewayHandsInToAShardThatHaltsAlone(t *testing.T) {
 	saved := clitest.Must(cluster.Client().Claim(t.Context(), name, record.Sole(key.Public()), nil, key)).Certified
 
 	dir, listener := faultfs.NewMemory(), clitest.Must(net.Listen("tcp", "127.0.0.1:0"))
-	go rescue.Collect(t.Context(), listener, dir, cluster.Genesis, cluster.Keys[0], clitest.Must(rescue.Halt(dir, cluster.Genesis, shard, cluster.Keys[0])))
+	go rescue.Collect(t.Context(), listener, dir, cluster.Genesis, cluster.Keys[0], clitest.Must(rescue.Halt(dir, cluster.Genesis, shard, cluster.Keys[0])), nil)
 	c := cluster.ClientWith(client.Config{Reveal: true, Dial: func(ctx context.Context, addr string) (net.Conn, error) {
 		switch slices.IndexFunc(cluster.Genesis.Roster.Operators, func(o roster.Operator) bool { return o.Addrs[shard] == addr }) {
 		case -1:

@@ -61,7 +61,6 @@ type Home struct {
 	sponsorSeats []int
 
 	defaultPublic atomic.Pointer[record.PublicKey] // of DefaultKey, once it has been read
-	recent        recentFiles                      // of certificates, for a rescue
 	unlisted      error                            // why MyNames has left names out
 	labelsWarning sync.Once
 }

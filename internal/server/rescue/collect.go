@@ -15,6 +15,7 @@ import (
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/internal/server/front"
 	"github.com/ark-registry/ark/internal/store/disk"
+	"github.com/ark-registry/ark/internal/store/ledger"
 	"github.com/ark-registry/ark/internal/store/wal"
 	"github.com/ark-registry/ark/record"
 	"github.com/ark-registry/ark/roster"
@@ -37,6 +38,7 @@ type Collection struct {
 type collector struct {
 	v      *cert.Verifier
 	survey *Survey
+	ledger *ledger.Ledger // at the survey's checkpoint, or nil
 
 	mu    sync.Mutex
 	log   *wal.Log
@@ -48,8 +50,10 @@ type collector struct {
 
 // Collect answers in the place of the halted operator that has given a survey, until ctx ends. It tells clients of the halt, and stores
 // the certificates that they hand in, so that the next survey has them. An owner may be the only one left who can prove its write.
-func Collect(ctx context.Context, listener net.Listener, fs disk.FS, genesis *roster.Genesis, key record.PrivateKey, s *Survey) (Collection, error) {
-	c := &collector{v: cert.NewOperatorVerifier(genesis), survey: s, held: map[record.Digest]bool{}}
+//
+// l is what OpenLedger has returned. Without it, owners' old certificates can take up all the room.
+func Collect(ctx context.Context, listener net.Listener, fs disk.FS, genesis *roster.Genesis, key record.PrivateKey, s *Survey, l *ledger.Ledger) (Collection, error) {
+	c := &collector{v: cert.NewOperatorVerifier(genesis), survey: s, ledger: l, held: map[record.Digest]bool{}}
 	if err := c.v.Follow(s.Changes...); err != nil {
 		return Collection{}, err
 	}
@@ -71,6 +75,25 @@ func Collect(ctx context.Context, listener net.Listener, fs disk.FS, genesis *ro
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.Collection, c.err
+}
+
+// OpenLedger opens the ledger of the operator that has given a survey, and changes none of its files. It returns nil
+// unless that has the survey's checkpoint.
+func OpenLedger(fs disk.FS, genesis *roster.Genesis, s *Survey) *ledger.Ledger {
+	v := cert.NewOperatorVerifier(genesis)
+	view, err := disk.Scratch(fs)
+	if err != nil || v.Follow(s.Changes...) != nil || s.Checkpoint == nil {
+		return nil
+	}
+	l, err := ledger.Open(view, v, s.Shard)
+	if err != nil {
+		return nil
+	}
+	if k := l.Checkpoint(); k == nil || k.Checkpoint != s.Checkpoint.Checkpoint {
+		l.Close()
+		return nil
+	}
+	return l
 }
 
 func (c *collector) converse(ctx context.Context, gated *admit.Conn, conn transport.Conn) {
@@ -139,8 +162,12 @@ func (c *collector) learns(change *cert.Certified) bool {
 // isNews reports whether a certificate is credible, and of a write that the operator's checkpoint may lack. Anyone can get the
 // certificates of earlier writes, and could fill the survey with them.
 func (c *collector) isNews(certified *cert.Certified) bool {
-	q, k := quorumOf(certified), c.survey.Checkpoint
-	if q == nil || certified.Record.Slot().Name.Shard(c.v.Shards()) != c.survey.Shard || !isCredible(c.v, c.v.Certified(certified), q) {
+	q, k, slot := quorumOf(certified), c.survey.Checkpoint, certified.Record.Slot()
+	// If a retired key has signed the checkpoint, its records may be forged, and the certificate the true one.
+	if c.ledger != nil && len(certified.Later) == 0 && slot.Version <= c.ledger.Newest(slot.Name).Slot.Version && !hasRetiredSigner(c.v, k) {
+		return false
+	}
+	if q == nil || slot.Name.Shard(c.v.Shards()) != c.survey.Shard || !isCredible(c.v, c.v.Certified(certified), q) {
 		return false
 	}
 	if k == nil || k.Certificate == nil {

@@ -69,7 +69,7 @@ func (s *scene) collect(t *testing.T, dir disk.FS, certificates ...*cert.Certifi
 			t.Error("the client is not told of the halt")
 		}
 	}()
-	collected := must(rescue.Collect(ctx, listener, dir, s.v.Genesis(), s.keys[0], survey))
+	collected := must(rescue.Collect(ctx, listener, dir, s.v.Genesis(), s.keys[0], survey, rescue.OpenLedger(dir, s.v.Genesis(), survey)))
 	s.Surveys[0] = must(rescue.Halt(dir, s.v.Genesis(), 0, s.keys[0]))
 	return collected
 }
@@ -79,7 +79,7 @@ func TestACertificateIsDurableBeforeItIsAcknowledged(t *testing.T) {
 	s, dir := newScene(), faultfs.NewMemory()
 	saved := s.certified(s.claim(1)[0], quorum)
 	survey, listener := must(rescue.Halt(dir, s.v.Genesis(), 0, s.keys[0])), must(net.Listen("tcp", "127.0.0.1:0"))
-	go rescue.Collect(t.Context(), listener, dir, s.v.Genesis(), s.keys[0], survey)
+	go rescue.Collect(t.Context(), listener, dir, s.v.Genesis(), s.keys[0], survey, nil)
 	handIn(must(transport.Dialer{Registry: s.v.ID()}.Dial(t.Context(), listener.Addr().String(), 0, s.keys[0].Public())), saved)
 	left := dir.Clone()
 	left.Crash(nil)
@@ -95,7 +95,7 @@ func TestACertificateIsDurableBeforeItIsAcknowledged(t *testing.T) {
 func TestACertificateThatCannotBeStoredIsNotAcknowledged(t *testing.T) {
 	s, dir := newScene(), faultfs.NewMemory()
 	survey, listener := must(rescue.Halt(dir, s.v.Genesis(), 0, s.keys[0])), must(net.Listen("tcp", "127.0.0.1:0"))
-	go rescue.Collect(t.Context(), listener, unsyncable{dir}, s.v.Genesis(), s.keys[0], survey)
+	go rescue.Collect(t.Context(), listener, unsyncable{dir}, s.v.Genesis(), s.keys[0], survey, nil)
 	conn := must(transport.Dialer{Registry: s.v.ID()}.Dial(t.Context(), listener.Addr().String(), 0, s.keys[0].Public()))
 	defer conn.Close()
 	conn.Send(&wire.HandIn{Certificates: []*cert.Certified{s.certified(s.claim(1)[0], quorum)}})
@@ -121,4 +121,15 @@ func (f unsyncableFile) Sync() error {
 		return syscall.EIO
 	}
 	return f.File.Sync()
+}
+
+// old-certificates-fill-the-halt. An epoch lasts as long as its roster, so nearly all of an owner's certificates are of
+// the present one.
+func TestAHaltedOperatorKeepsNoCertificateOfAVersionThatItsLedgerHas(t *testing.T) {
+	s := newScene()
+	own := s.claim(2)
+	dir, _ := s.ledgerOf(own[0], quorum)
+	if collected := s.collect(t, dir, s.certified(own[0], quorum), s.certified(own[1], quorum)); collected.Added != 1 {
+		t.Errorf("one certificate is news, and %d are kept", collected.Added)
+	}
 }
