@@ -25,3 +25,5 @@ Two runs with one word either see each other's record or race for one version, s
 `ark renew` used to put lost writes back. To keep their versions free, every command and gateway refused to write while its home had such a certificate, `--give-up` lifted that, and a write waited for the names that it referred to. Each of those guards had a race with other homes.
 Now a lost write is only named, with the `ark submit` that sends it again, and its references [lapse by themselves](references.md) if a stranger has taken their names.
 To lose fewer, whoever finds the registry silent offers its newest certificates to any operator that has halted.
+
+The bound of 256 versions, the rule of the caller's own signature and the want of any guard after a rescue each proved to be a bug. See [whether a request has run](has-it-run.md).

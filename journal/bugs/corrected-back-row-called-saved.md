@@ -12,4 +12,6 @@
 
 **The cost.** A script that gives one `--job` to two different `ark bulk set` files for one name makes both changes again when it is repeated. Each file needs its own word.
 
-**The test.** `TestARowThatIsCorrectedBackIsWritten` and `TestTwoCommandsOfOneJobKeepTheirOwnResults` in internal/cli/bulk.
+**Since then.** That cost was the worse fault, so a job no longer writes such a row, and [calls it superseded](bulk-row-saved-but-not-written.md).
+
+**The test.** `TestARowThatIsCorrectedBackIsNotCalledSaved` and `TestTwoCommandsOfOneJobKeepTheirOwnResults` in internal/cli/bulk.

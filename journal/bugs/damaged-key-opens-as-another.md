@@ -12,6 +12,6 @@
 
 **The cost.** One more line to copy.
 
-**What is left.** A plain file without the line, from 691265f4 or OpenSSL, has nothing in it to check, and still opens. Compare what `ark pubkey` prints with its .pub file. `ark passphrase` adds the line, even with `--remove`, as `TestAKeyWithoutACheckLineGainsOneWhenItIsRewritten` shows.
+**Files without the line.** A plain file from 691265f4 or OpenSSL has nothing in it to check, so Go compares it with the .pub file beside it. With neither, nothing can show the damage. `ark passphrase` adds the line, even with `--remove`, as `TestAKeyWithoutACheckLineGainsOneWhenItIsRewritten` shows.
 
 **The test.** `TestADamagedKeyDoesNotOpenAsAnother` in internal/cli/keyfile, js/test/keys.test.js, and `TestOpeningOneKeyDoesNotCallAnotherSaved` in internal/gateway/web.

@@ -1,6 +1,6 @@
-# A drafted claim of a released name is refused until the roster is amended
+# A drafted claim of a released name was refused until the roster is amended
 
-**It is open.** Nothing is lost: the write is refused, with a message that names the amendment. `Claim`, the command line and the gateways are not affected.
+**It is fixed.** Nothing was lost: the write was refused, with a message that names the amendment.
 
 **Found by** the plan `upgrade` of [the wide check](../wide-check.md), with seed 561196. It broke P40 with 17 such refusals.
 
@@ -13,8 +13,10 @@ A name that was released before the amendment has the same record before and aft
 |---|---|
 | Draft format 1 after a release with no date | The plan would pass. But those names would then be refused for good after the amendment, in place of all being refused until it |
 | Take format 1 after such a release under revision 3 | Their next holders would get the names that are delegated into them |
-| Have a looked-up record remember its registry's format | It would only keep old programs running, and not those that read a record from a file |
+| Have a looked-up record remember its registry's format | This was chosen in the end, since it is the only way that suits both |
 
-**What to do.** Amend the roster, which is a step of the upgrade. Until then, give the draft to `Client.Complete`, or start the claim with `record.After` and the roster's `RecordFormat`. The wide check's owners now do the second, and the plan goes on through the amendment.
+**The fix.** A release that a `Client` returns is marked with its registry's format, which `Record.Next` follows. A record that is read from a file has no registry, so its draft still needs `Client.Complete`, or `record.After` with the roster's `RecordFormat`.
 
-**The test.** `TestDraftClaimTakesAReleasedNameBeforeTheAmendment` in client is expected to fail. The one beside it shows the other way.
+**The cost.** A copy of each release that is read before the amendment.
+
+**The test.** `TestDraftClaimTakesAReleasedNameBeforeTheAmendment` in client.

@@ -15,6 +15,6 @@ The same happened with another `--host` or `--port`, with a new certificate in t
 
 **Not chosen.** Hashing every flag would make a retry with another `--timeout` or `--key` a new request, which is the worse mistake for a transfer.
 
-**What is left.** An editor that is a script counts by its name, and not by its contents.
+**What was left.** An editor that is a script counts by its name, and not by its contents. See [changed-editor-told-saved](changed-editor-told-saved.md).
 
 **Test.** `TestAJobTellsApartChangesWithTheSameArguments`.

@@ -12,4 +12,4 @@
 
 **The cost.** None.
 
-**What is left.** That takes Linux, and a file system that has such a rename, which NFS does not. Elsewhere the name is checked just before the rename, so the race remains for root's first write to a name in another user's home.
+**Without such a rename,** as on NFS or outside Linux, an empty directory can still be replaced. That no longer harms a lock. A name's lock has since become a byte of a file in the directory `locks`, and no rename replaces a directory that has a file in it: see `TestNoRenameReplacesADirectoryThatHoldsALock` in internal/store/namefiles.
