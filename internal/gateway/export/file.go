@@ -5,10 +5,12 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/gateway/zone"
+	"github.com/ark-registry/ark/internal/pace"
 	"github.com/ark-registry/ark/internal/server/audit"
 	"github.com/ark-registry/ark/internal/store/disk"
 )
@@ -40,18 +42,11 @@ func File(ctx context.Context, w io.Writer, v *cert.Verifier, top zone.Top, note
 		}
 		followers = append(followers, follower)
 	}
-	checkpoints, err := audit.EachShard(v, func(shard int) (*cert.CertifiedCheckpoint, error) { return followers[shard].Advance(ctx, progress) })
+	checkpoints, index, err := auditAll(ctx, v, followers, progress)
 	if err != nil {
 		return err
 	}
-	var newest Snapshot
-	for _, k := range checkpoints {
-		newest.Pages = append(newest.Pages, k.Pages)
-	}
-	index := NewIndex(followers)
-	if err := index.Extend(ctx, newest.Pages); err != nil {
-		return err
-	}
+	newest := Snapshot{Pages: index.pages}
 	if err := index.CheckServers(ctx, top, newest); err != nil {
 		return err
 	}
@@ -65,4 +60,42 @@ func File(ctx context.Context, w io.Writer, v *cert.Verifier, top zone.Top, note
 	return written(ctx, index, index.Start(), newest, func(text []byte, n Name) []byte {
 		return zone.AppendName(text, n.Name, n.Data, n.Included, n.Lapsed...)
 	}, write)
+}
+
+// auditAll advances each follower, and indexes their pages. A shard that turns out to be behind another is advanced
+// once more.
+func auditAll(
+	ctx context.Context, v *cert.Verifier, followers []*audit.Follower, progress audit.Progress,
+) ([]*cert.CertifiedCheckpoint, *Index, error) {
+	kept, repeated := make([]*cert.CertifiedCheckpoint, len(followers)), make([]bool, len(followers))
+	for {
+		checkpoints, err := audit.EachShard(v, func(shard int) (*cert.CertifiedCheckpoint, error) {
+			if k := kept[shard]; k != nil && v.Checkpoint(k, shard) == nil {
+				return k, nil
+			}
+			return followers[shard].Advance(ctx, progress)
+		})
+		if err != nil {
+			return nil, nil, err
+		}
+		var pages []uint64
+		for _, k := range checkpoints {
+			pages = append(pages, k.Pages)
+		}
+		index := NewIndex(followers)
+		if err := index.Extend(ctx, pages); err != nil {
+			return nil, nil, err
+		}
+		kept = slices.Clone(checkpoints)
+		for shard, isBehind := range index.Behind() {
+			if isBehind && !repeated[shard] {
+				kept[shard], repeated[shard] = nil, true
+			}
+		}
+		if !slices.Contains(kept, nil) {
+			return checkpoints, index, nil
+		} else if !pace.Sleep(ctx, CatchUpTime) {
+			return nil, nil, ctx.Err()
+		}
+	}
 }

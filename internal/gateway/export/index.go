@@ -38,6 +38,7 @@ type Index struct {
 	shards    []Shard
 	histories *zone.Histories
 	pages     []uint64 // by shard: how many have been read
+	behind    []bool   // by shard: see Behind
 
 	mu        sync.RWMutex
 	timelines map[string]*timeline     // of each name that has ever referred to another, or been referred to
@@ -105,6 +106,7 @@ func (x *Index) Extend(ctx context.Context, pages []uint64) error {
 	// Two passes are needed. A name may be included from a later page than its own, or from another shard. So the first
 	// pass finds the names, and the second their versions.
 	var fresh []*timeline
+	referring := map[string]sighting{} // by name, the last of its new versions that refers to another
 	timelineOf := func(name string) *timeline {
 		if x.timelines[name] == nil {
 			x.timelines[name] = &timeline{name: name, shard: x.shardOf(name)}
@@ -114,6 +116,9 @@ func (x *Index) Extend(ctx context.Context, pages []uint64) error {
 	}
 	mayRefer := func(encoded []byte) bool { return zonetext.MayName(encoded, 2) } // The first ".ark" is in the record's own name.
 	err := x.scan(ctx, pages, mayRefer, func(s sighting) {
+		if len(x.shards) > 1 && (len(s.ties) > 0 || s.include.Name != "") {
+			referring[s.name] = s
+		}
 		for _, tie := range s.ties {
 			target := timelineOf(tie.Target)
 			if target.dependants == nil {
@@ -141,6 +146,7 @@ func (x *Index) Extend(ctx context.Context, pages []uint64) error {
 		err = x.findStarts(ctx, fresh, pages)
 	}
 	x.pages = slices.Clone(pages)
+	x.findBehind(referring)
 	return err
 }
 

@@ -57,7 +57,7 @@ func (p *Pacer) Next(x *Index, last Snapshot, pages []uint64, now time.Time) Sna
 	next := Snapshot{Pages: pages, Held: map[string]uint64{}}
 	x.mu.RLock()
 	for name := range p.waits {
-		if t := x.timelines[name]; t != nil && t.lent(last) != t.at(pages).version {
+		if t := x.timelines[name]; t != nil && t.lent(last) != t.at(pages).version && !t.endsLines(t.lent(last), pages) {
 			next.Held[name] = t.lent(last)
 		}
 	}
@@ -66,6 +66,29 @@ func (p *Pacer) Next(x *Index, last Snapshot, pages []uint64, now time.Time) Sna
 		clear(next.Held)
 	}
 	return next
+}
+
+// endsLines reports whether a name has been released after some version, and that has ended an $INCLUDE line which
+// would still count with that version. Such a change is never held back, or the includers would keep name servers in a
+// name that a stranger has claimed. A line ends only once, so this cannot fill the increments. The caller has the lock.
+func (t *timeline) endsLines(version uint64, pages []uint64) bool {
+	var before, after uint64 // the last releases up to that version, and since
+	for _, s := range t.steps {
+		if isRelease := s.tenure.IsZero() && s.pages <= pages[t.shard]; isRelease && s.version <= version {
+			before = s.version
+		} else if isRelease {
+			after = s.version
+		}
+	}
+	if after == 0 {
+		return false
+	}
+	for includer := range t.includers {
+		if line := includer.at(pages); line.includes == t && before < line.since && line.since < after {
+			return true
+		}
+	}
+	return false
 }
 
 // holdsOthersUp reports whether holding a name back in the next snapshot would delay other names' writes too. A

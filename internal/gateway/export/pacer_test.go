@@ -73,3 +73,20 @@ func TestAnotherOwnersWriteIsNotHeldWithTheManagersInItsPage(t *testing.T) {
 		}
 	}
 }
+
+func TestAManagersReleaseIsNotHeldBack(t *testing.T) {
+	const customers = 2 * sampled
+	z := newPacedZone(1, customers)
+	z.write("plan0.ark", "shop NS ns.plan0.ark.")
+	z.publish(t)
+	z.write("plan0.ark", "")
+	z.write("plan0.ark", "ns A 203.0.113.66")
+	if changed := z.publish(t); changed != customers || len(z.last.Held) > 0 {
+		t.Fatalf("%d customers lose the manager's records, and %v is held", changed, z.last.Held)
+	}
+	z.write("plan0.ark", "")
+	z.write("plan0.ark", "ns A 203.0.113.67")
+	if changed := z.publish(t); changed > 0 {
+		t.Errorf("a stranger's release has the records of %d customers worked out again", changed)
+	}
+}
