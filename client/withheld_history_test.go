@@ -78,6 +78,9 @@ func TestTheNearestServersCannotDragOutAHistory(t *testing.T) {
 		if history, err := cluster.Client().History(ctx, "a.ark"); err != nil || len(history) != 20 {
 			t.Errorf("%d versions, and %v", len(history), err)
 		}
+		if page, err := cluster.Client().Versions(ctx, "a.ark", last.Version, last.Digest()); err != nil || len(page) != 20 {
+			t.Errorf("a page has %d versions, and %v", len(page), err)
+		}
 	})
 }
 

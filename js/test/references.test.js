@@ -3,6 +3,7 @@ import { test } from 'node:test';
 import { base64 } from '@scure/base';
 
 import { Client, LostError, newKeyFile, readKeyFile, RefusedError, ReleasedError, soleOwner } from '../owner/index.js';
+import { PageCheck } from '../owner/pages.js';
 import { references } from '../owner/references.js';
 import { signRecord } from '../owner/sign.js';
 import { utf8, ZERO } from '../src/codec.js';
@@ -84,6 +85,23 @@ test('a name is served with its manager’s records, until the manager’s name 
   assert.deepEqual(await served('shop.ark'), ['A 192.0.2.1', 'MX 20 mail']);
   for (const text of [null, '@ MX 10 thief']) await write('plan.ark', text);
   assert.deepEqual(await served('shop.ark'), ['A 192.0.2.1']);
+});
+
+test('a gateway that sends a manager’s history one version at a time is given up', (t) => {
+  t.mock.timers.enable({ apis: ['Date'] });
+  const [pages, record] = [new PageCheck(), { encoded: 'AAAA' }];
+  assert.throws(() => {
+    for (let left = 120; left > 100; left--) {
+      pages.check('https://liar', [record], left);
+      t.mock.timers.tick(1500);
+    }
+  }, /cut short/);
+  for (let i = 0; i < 20; i++) {
+    pages.check('https://honest', Array(100).fill(record), 120);
+    t.mock.timers.tick(6000);
+    pages.check('https://honest', [record], 1);
+    pages.check('https://honest', [{ encoded: 'A'.repeat(180_000) }], 120);
+  }
 });
 
 test('an address that cannot be is refused, unless the name has it already', async (t) => {

@@ -10,7 +10,7 @@ from .verdicts import require
 from .wire import FORMAT_1_TENURE, Slot, held_under, put_slot
 from .zonetext import DNSRecord, include_of, is_other_name, records_in
 
-GET_HISTORY, HISTORY, MAX_HISTORY = 11, 12, 256
+GET_HISTORY, HISTORY, MAX_HISTORY, HISTORY_BYTES = 11, 12, 256, 256 << 10
 PINS, TENURE_BYTES = 1, 16
 
 
@@ -35,7 +35,8 @@ def fetch_held_since(newest: Struct, since: int, _registry: Registry, connection
             record = earlier
             if not record.keys or record.version == since:
                 break
-        yield {}  # The server has made progress, and gets more time.
+        if len(page) == MAX_HISTORY or reply.at >= HISTORY_BYTES:
+            yield {}  # Only a whole page earns the server more time, or it could send one version after another.
     yield {newest.slot.name: bool(record.keys)}
 
 

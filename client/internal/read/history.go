@@ -107,7 +107,25 @@ func (rd *Reader) Versions(ctx context.Context, name string, version uint64, dig
 	if name == first.Name && version == 1 && digest == first.Digest() {
 		return []*record.Record{first}, nil
 	}
-	return rd.Page(ctx, BeginWalk(ctx), record.Slot{Name: record.HashName(name), Version: version}, digest)
+	return rd.wholePage(ctx, record.Slot{Name: record.HashName(name), Version: version}, digest)
+}
+
+// wholePage goes on with one walk until it has as many versions as an honest server sends. A caller that began a new
+// walk after each short page would never turn to the panel, so liars could feed it one version at a time.
+func (rd *Reader) wholePage(ctx context.Context, from record.Slot, digest record.Digest) ([]*record.Record, error) {
+	w := BeginWalk(ctx)
+	page, err := rd.Page(ctx, w, from, digest)
+	for err == nil && !isWholePage(page) {
+		last := page[len(page)-1]
+		older, unread := rd.Page(ctx, w, record.Slot{Name: from.Name, Version: last.Version - 1}, last.Prev)
+		if unread != nil || last.Follows(older[0]) != nil { // Page does not check the digest for a caller that reads ahead.
+			break
+		}
+		for ; len(older) > 0 && !isWholePage(page); older = older[1:] {
+			page = append(page, older[0])
+		}
+	}
+	return page, err
 }
 
 // Renew returns a certificate from today's operators for a record that was certified earlier.
