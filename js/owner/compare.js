@@ -50,7 +50,7 @@ function whyUnserved({ domain, lapsed, leftOut }, record) {
 
 /** @type {(write: Write, record: DNSRecord, effect: Effect) => void} */
 function judgeAdded({ before, after, byManager, writer, removed }, record, { futile, harms }) {
-  if (!after.served.includes(record)) {
+  if (lackedBy([record], after.served).length > 0) {
     // The owner's DS record does its work even while the manager has no delegation, by keeping other records out.
     const awaitsDelegation = !byManager && after.include && record.type === 'DS' && !hasSet(after.owners, record.host, 'NS');
     if (!awaitsDelegation) futile.push(`${describe(record)} would not be served: ${whyUnserved(after, record)}`);

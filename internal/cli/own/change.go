@@ -32,6 +32,8 @@ type change struct {
 	showsData  bool                                        // revise shows the owner all of the data, in an editor
 	replaces   bool                                        // revise gives data that has nothing to do with the name's
 	redoable   bool                                        // as Redo in owner.Change
+	isRaw      bool                                        // the data is saved whatever it serves
+	dismisses  bool                                        // the change only removes or replaces the $INCLUDE line
 	requested  bool                                        // the new owner has signed a request
 	unproven   bool                                        // nothing shows that the new owner can sign
 
@@ -44,7 +46,7 @@ func (ch *change) replacesAll() bool { return ch.Verb == set && (ch.revise == ni
 
 // request turns a change into an owner.Change, adding what the flags and the home directory say.
 func (w *writer) request(ch change, keys []record.Signer) owner.Change {
-	if ch.requested || ch.unproven {
+	if ch.Verb == transfer && ch.revise == nil {
 		w.dismissOnTransfer(&ch)
 	}
 	base, handsOver := w.namedBase(), ch.Verb == transfer || ch.Verb == release
@@ -107,14 +109,19 @@ func (w *writer) approve(ch change, from *record.Record, next *record.Content) e
 	if err := w.checkSeen(ch, from); err != nil {
 		return err
 	}
-	if ch.Verb == release && !w.flags.unshown {
-		w.warnOfDependants(ch.Name)
+	if ch.Verb == set && !w.flags.unshown {
+		shell.PrintField(w.Stderr, "changes", shell.Diff(from.Data, next.Data))
 	}
 	switch {
-	case w.flags.unshown:
-	case ch.Verb == set:
-		shell.PrintField(w.Stderr, "changes", shell.Diff(from.Data, next.Data))
-	case !w.flags.yes && w.flags.propose == "":
+	case ch.Verb == set && (ch.checksServers || ch.dismisses || w.flags.unshown):
+		return w.checkEffects(ch, from, next.Data)
+	case ch.Verb == set || w.flags.unshown:
+		return nil
+	case ch.Verb == release:
+		w.warnOfDependants(ch.Name)
+	}
+	w.warnOfManaged(ch, from)
+	if !w.flags.yes && w.flags.propose == "" {
 		return w.confirmHandover(ch, from, next)
 	}
 	return nil

@@ -3,6 +3,7 @@ package own
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/internal/cli/shell"
+	"github.com/ark-registry/ark/internal/gateway/epp/handover"
 	"github.com/ark-registry/ark/internal/gateway/zone"
 	"github.com/ark-registry/ark/internal/owner"
 	"github.com/ark-registry/ark/record"
@@ -38,28 +40,31 @@ change NAME itself. The line lapses if OTHER is ever released. "ark dismiss" rem
 			} else if other == name {
 				return exit.Errorf(exit.Usage, "a name cannot include itself. The manager claims another name, with a key of its own.")
 			}
-			return a.write(cmd.Context(), &f, a.appointment(cmd.Context(), name, other))
+			ch := a.appointment(cmd.Context(), name, other, func(from *record.Record) []byte { return from.Data })
+			ch.dismisses = true
+			return a.write(cmd.Context(), &f, ch)
 		},
 	}
 	f.register(cmd)
+	f.registerHarms(cmd)
 	f.base.register(cmd)
 	return cmd
 }
 
-// appointment returns the change that makes another name's owner the manager.
-func (a *App) appointment(ctx context.Context, name, other string) change {
-	revise := func(from *record.Record) ([]byte, error) { return a.appoint(ctx, from, other) }
+// appointment returns the change that makes another name's owner the manager. rest gives the name's other text.
+func (a *App) appointment(ctx context.Context, name, other string, rest func(from *record.Record) []byte) change {
+	revise := func(from *record.Record) ([]byte, error) { return a.appoint(ctx, from, rest(from), other) }
 	// The $INCLUDE line has the other name's newest version, which may have changed since an earlier run. So a retry
 	// must recognise its own result with any version there.
 	recognises := func(from *record.Record, data []byte) bool {
 		include, _ := zone.IncludeOf(name, data)
-		return include.Name == other && bytes.Equal(data, zone.WithInclude(from.Data, include))
+		return include.Name == other && bytes.Equal(data, zone.WithInclude(rest(from), include))
 	}
 	return change{Verb: set, Name: name, redoable: true, revise: revise, recognises: recognises}
 }
 
-// appoint returns a version's data with a line that includes another name from its newest version on.
-func (a *App) appoint(ctx context.Context, from *record.Record, other string) (data []byte, _ error) {
+// appoint returns the data for the version after from: some text, and a line that includes another name from its newest version on.
+func (a *App) appoint(ctx context.Context, from *record.Record, rest []byte, other string) (data []byte, _ error) {
 	err := a.Briefly(ctx, func(ctx context.Context, c *client.Client) error {
 		found, err := a.findQuietly(ctx, c, other)
 		if err != nil {
@@ -68,12 +73,12 @@ func (a *App) appoint(ctx context.Context, from *record.Record, other string) (d
 			return exit.Errorf(exit.NoOwner, "nothing was written, since %s has no owner. The manager claims it first.", other)
 		}
 		included := found.Record
-		data = zone.WithInclude(from.Data, zone.Include{Name: other, Since: included.Version})
+		data = zone.WithInclude(rest, zone.Include{Name: other, Since: included.Version})
 		if err := a.checkData(from.Name, from.Data, data); err != nil {
 			return err
 		}
 		shell.PrintField(a.Stderr, "manager", a.DescribeOwner(&included.Owner))
-		a.warnOfLeftOut(from.Name, nil, data, included.Data)
+		a.warnOfLeftOut(from.Name, data, included.Data)
 		return nil
 	})
 	return data, err
@@ -114,30 +119,39 @@ Gateways stop serving the manager's records at once, and resolvers forget them w
 				a.warnOfRecords(linesOf(zone.Check(name, data)))
 				return data, nil
 			}
-			return a.write(cmd.Context(), &f, change{Verb: set, Name: name, redoable: true, revise: revise})
+			return a.write(cmd.Context(), &f, change{Verb: set, Name: name, redoable: true, dismisses: true, revise: revise})
 		},
 	}
 	f.register(cmd)
+	f.registerHarms(cmd)
 	f.base.register(cmd)
 	return cmd
 }
 
-// dismissOnTransfer makes a transfer copy the manager's records into the name's own data, and drop the $INCLUDE line.
-// The seller has chosen that manager, and could otherwise go on deciding what the buyer's name resolves to. The manager
-// stays if one of the owner's keys does.
+// dismissOnTransfer makes a transfer copy the manager's records into the name's own data, and drop the $INCLUDE line, if
+// the manager would keep the name in the power of those who give it up.
 func (w *writer) dismissOnTransfer(ch *change) {
-	isKept := func(key record.PublicKey) bool { return slices.Contains(ch.Owner.Keys, key) }
+	to, isSale := ch.Owner, ch.requested || ch.unproven
 	ch.revise = func(from *record.Record) ([]byte, error) {
 		include, hasManager := zone.IncludeOf(from.Name, from.Data)
-		if slices.ContainsFunc(from.Owner.Keys, isKept) {
-			return from.Data, nil
-		} else if !hasManager {
+		gone := keysBesides(from.Owner.Keys, to.Keys)
+		switch isSold := isSale && len(gone) == len(from.Owner.Keys); {
+		case isSold && !hasManager:
 			return zone.WithoutInclude(from.Data), nil // Drop even a line that is not in force, since it could come into force later.
+		case isSold: // The seller has chosen that manager.
+		case !hasManager || len(gone) == 0:
+			return from.Data, nil
+		default:
+			if mustGo, err := w.losesManager(from, gone, to); !mustGo {
+				return from.Data, err
+			}
 		}
 		w.Notef("the transfer dismisses the manager, and copies the records of %s", include.Name)
 		data, err := w.absorb(from)
 		if exit.Of(err) == exit.Refused {
 			err = exit.Errorf(exit.Refused, "nothing was written, since the records of %s do not fit into %s. Run \"ark dismiss %[2]s\" first.", include.Name, from.Name)
+		} else if err == nil && (w.flags.yes || w.flags.propose != "") && !w.flags.unshown { // Otherwise the question shows them.
+			shell.PrintField(w.Stderr, "changes", shell.Diff(from.Data, data))
 		}
 		return data, err
 	}
@@ -147,62 +161,96 @@ func (w *writer) dismissOnTransfer(ch *change) {
 	}
 }
 
+// losesManager reports whether a change of keys must dismiss the manager, since that belongs to a key which is gone. A
+// key that leaves an owner of several may be lost or stolen. One that owns a name alone signs the transfer itself, and
+// may be meant to go on managing the name.
+func (w *writer) losesManager(from *record.Record, gone []record.PublicKey, to record.Owner) (bool, error) {
+	isAlone, patience := len(from.Owner.Keys) == 1, w.Timeout
+	if isAlone {
+		patience = min(patience, warningPatience)
+	}
+	ctx, cancel := context.WithTimeout(w.ctx, patience)
+	defer cancel()
+	inclusion, err := w.quietReader(w.client).Included(ctx, from)
+	isTheirs := false
+	if err == nil {
+		isTheirs, err = isHeldByAny(ctx, w.client, from.Name, inclusion, gone, to.Keys)
+	}
+	switch {
+	case isAlone && isTheirs:
+		w.Notef("warning: the old key can still change the records of %s, through its manager %s. Transfer that name too.", from.Name, inclusion.Name)
+	case !isAlone && err != nil:
+		return false, exit.Errorf(exit.Unavailable, "nothing was written, since a key that is to go may hold the manager: %v\n"+
+			"Try again, or run \"ark dismiss %s\" first.", err, from.Name)
+	case isTheirs:
+		w.Notef("warning: a key that is to go has held %s. If it was stolen, check the records. \"ark protect\" makes a new manager.", inclusion.Name)
+	}
+	return isTheirs && !isAlone, nil
+}
+
+// isHeldByAny reports whether one of some keys holds a manager, or held it when it was appointed, since a thief can move
+// it to a key of their own. A manager that now has only keys which are kept does not count, and nor does a registrar's
+// plan, which an owner keeps on purpose.
+func isHeldByAny(ctx context.Context, c *client.Client, name string, inclusion *zone.Inclusion, gone, kept []record.PublicKey) (bool, error) {
+	manager := inclusion.Manager()
+	if manager == nil || len(gone) == 0 || len(keysBesides(manager.Owner.Keys, kept)) == 0 || handover.IsPlanOf(manager.Name, name) {
+		return false, nil
+	}
+	hasGone := func(r *record.Record) bool { return len(keysBesides(r.Owner.Keys, gone)) < len(r.Owner.Keys) }
+	if hasGone(manager) || manager.Version == inclusion.Since {
+		return hasGone(manager), nil
+	}
+	appointed, err := c.Certificate(ctx, manager.Name, inclusion.Since)
+	if err != nil {
+		return false, errUnread(fmt.Errorf("the history of %s cannot be read: %w", manager.Name, err))
+	}
+	return hasGone(appointed.Record), nil
+}
+
+func keysBesides(keys, others []record.PublicKey) []record.PublicKey {
+	return slices.DeleteFunc(slices.Clone(keys), func(key record.PublicKey) bool { return slices.Contains(others, key) })
+}
+
+// warnOfManaged says what the transfer or release of a manager does to the name that it is there for.
+func (w *writer) warnOfManaged(ch change, from *record.Record) {
+	ctx, cancel := context.WithTimeout(w.ctx, min(w.Timeout, warningPatience))
+	defer cancel()
+	switch managed, _ := w.quietReader(w.client).Managed(ctx, from); { // A name that cannot be read just gets no warning.
+	case managed == nil:
+	case ch.Verb == release:
+		w.Notef("warning: %s holds the records of %s, which will stop being served", from.Name, managed.Name)
+	default:
+		w.Notef("warning: %s holds the records of %s, so its new owner will decide what that name serves", from.Name, managed.Name)
+	}
+}
+
 // warningPatience bounds a lookup that can only lead to a warning.
 const warningPatience = 5 * time.Second
 
 // checkInclude fails if data has a new $INCLUDE line that is not in force. Such a line may name a version which does
-// not exist yet, and whoever came to write that would be the manager. A line that is also in before never stops a
-// write.
+// not exist yet, and whoever came to write that would be the manager.
 func (a *App) checkInclude(ctx context.Context, name string, before, data []byte) error {
 	include, ok := zone.IncludeOf(name, data)
-	if !ok {
+	if old, _ := zone.IncludeOf(name, before); !ok || old == include {
 		return nil
 	}
-	old, _ := zone.IncludeOf(name, before)
-	mayGoOn, patience := old == include, a.Timeout
-	if mayGoOn {
-		patience = min(patience, warningPatience)
-	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	inclusion := zone.Inclusion{Include: include}
-	err := a.Connected(ctx, func(ctx context.Context, c *client.Client) (err error) {
-		histories := zone.NewHistories(c)
-		if a.others != nil {
-			histories = a.others.histories
+	return a.Briefly(ctx, func(ctx context.Context, c *client.Client) error {
+		switch inclusion, err := a.quietReader(c).Follow(ctx, name, data); {
+		case err != nil:
+			return errUnread(err)
+		case !inclusion.InForce:
+			return exit.Errorf(exit.Usage, "nothing was written: %s.\nLeave the line out, and use \"ark appoint\".", inclusion.WhyInert())
+		default:
+			a.warnOfLeftOut(name, data, inclusion.Data())
+			return nil
 		}
-		if inclusion.Record, err = a.lookUpQuietly(ctx, c, include.Name); err == nil {
-			inclusion.InForce, err = histories.InForce(ctx, include, inclusion.Record)
-		}
-		return err
 	})
-	switch {
-	case err != nil && mayGoOn:
-		a.Notef("warning: could not check who owns %s, which %s includes", include.Name, name)
-	case err != nil:
-		return exit.Errorf(exit.Unavailable, "nothing was written, since the included name %s cannot be read: %w\nSee \"ark status\", and try again.", include.Name, err)
-	case inclusion.InForce:
-		a.warnOfLeftOut(name, before, data, inclusion.Data())
-	case old == include:
-		a.Notef("warning: %s", inclusion.WhyInert())
-	default:
-		return exit.Errorf(exit.Usage, "nothing was written: %s.\nLeave the line out, and use \"ark appoint\".", inclusion.WhyInert())
-	}
-	return nil
 }
 
-// warnOfLeftOut names the included records that data keeps from being served, and the data before did not.
-func (a *App) warnOfLeftOut(name string, before, data, included []byte) {
-	var known []string
-	if before != nil {
-		_, err := zone.Merge(name, before, included)
-		known = linesOf(err)
-	}
-	_, err := zone.Merge(name, data, included)
-	for _, line := range linesOf(err) {
-		if !slices.Contains(known, line) {
-			a.warnOfRecords([]string{"not served: " + line})
-		}
+// warnOfLeftOut names the included records that data keeps from being served.
+func (a *App) warnOfLeftOut(name string, data, included []byte) {
+	for _, line := range linesOf(zone.Serve(name, data, included).LeftOut) {
+		a.warnOfRecords([]string{"not served: " + line})
 	}
 }
 

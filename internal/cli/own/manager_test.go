@@ -31,7 +31,9 @@ func TestAManagerIsAppointedAndDismissed(t *testing.T) {
 	says(exit.OK, "www.shop.ark. 300 A 192.0.2.1", "lookup", "shop")
 	says(exit.OK, `"in_force": true`, "lookup", "shop", "--json")
 	says(exit.Refused, "needs the signature", "release", "shop", "--yes", key)
-	says(exit.OK, "A record of www.shop.ark. would hide the owner's wildcard", "add", "shop", "* TXT x")
+	const hidden = "www.shop.ark. A 192.0.2.1, which the manager has set, would no longer be served"
+	says(exit.Usage, hidden, "add", "shop", "* TXT x")
+	says(exit.OK, hidden, "add", "shop", "* TXT x", "--yes")
 
 	secrets := `key "web" { algorithm hmac-sha256; secret "` + strings.Repeat("A", 44) + `"; }; grant web name shop.ark A;`
 	clitest.Must(0, os.WriteFile(u.File("tsig.conf"), []byte(secrets), 0o600))

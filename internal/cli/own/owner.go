@@ -188,7 +188,7 @@ func (a *App) SetCommand() *cobra.Command {
 			if len(args) == 1 && data.file == "" && data.imported == "" && !empty {
 				return exit.Errorf(exit.Usage, "give the new data as lines, or with --file. To remove it all, use --empty.")
 			}
-			ch := change{Verb: set, checksServers: true}
+			ch := change{Verb: set, checksServers: true, isRaw: data.raw}
 			ch.Name, err = a.OwnedName(args[0])
 			if err != nil {
 				return err
@@ -209,6 +209,7 @@ func (a *App) SetCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&empty, "empty", false, "allow the new data to be empty, or a file to have no records; with no data, remove it all")
 	f.register(cmd)
 	f.base.register(cmd)
+	f.registerHarms(cmd)
 	f.base.registerForce(cmd)
 	data.register(cmd)
 	return cmd

@@ -1,6 +1,7 @@
 package own
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,11 +11,14 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/net/idna"
 
+	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/internal/gateway/dane"
 	"github.com/ark-registry/ark/internal/gateway/zone"
 	"github.com/ark-registry/ark/internal/gateway/zone/compose"
+	"github.com/ark-registry/ark/internal/gateway/zone/rrtext"
 	"github.com/ark-registry/ark/internal/store/files"
+	"github.com/ark-registry/ark/record"
 )
 
 // A pinning is one run of "ark pin", with its flags.
@@ -39,7 +43,7 @@ again without --next. An alias, such as www, has the keys of its target unless i
 	}, f.read, f.revise)
 	cmd.Flags().StringSliceVar(&f.hosts, "host", []string{"@"}, "the server's `hosts` under the name, such as www or '*'")
 	cmd.Flags().Uint16Var(&f.port, "port", 443, "the server's `port`; a wildcard's keys hold for all ports")
-	cmd.Flags().BoolVar(&f.next, "next", false, "keep the keys that are published, and add this one")
+	cmd.Flags().BoolVar(&f.next, "next", false, "keep the keys that visitors accept now, and add this one")
 	return cmd
 }
 
@@ -59,20 +63,39 @@ func (f *pinning) read(paths []string) (pins []string, given []byte, err error) 
 	return pins, fmt.Appendf(nil, "%q %q %d %t", pins, f.hosts, f.port, f.next), nil
 }
 
-func (f *pinning) revise(name string, data []byte, pins []string) ([]byte, error) {
+func (f *pinning) revise(ctx context.Context, from *record.Record, pins []string) (data []byte, _ error) {
 	if f.port == 0 || len(f.hosts) == 0 {
 		return nil, errors.New("a server needs a --host, and a --port from 1 to 65535")
 	}
-	for _, typed := range f.hosts {
-		host, err := hostUnder(name, typed)
+	data = from.Data
+	err := f.Briefly(ctx, func(ctx context.Context, c *client.Client) error {
+		reader := f.quietReader(c)
+		served, err := reader.ServeManaged(ctx, from)
 		if err != nil {
-			return nil, err
+			return errUnread(err)
 		}
-		if data, err = f.pinHost(name, data, host, pins); err != nil {
-			return nil, err
+		for _, typed := range f.hosts {
+			host, err := hostUnder(served.Name, typed)
+			if err != nil {
+				return err
+			} else if err := f.checkHost(served, host, pins); err != nil {
+				return err
+			}
+			wanted := pins
+			if f.next {
+				inUse, err := f.pinsInUse(ctx, reader, served, host)
+				if err != nil {
+					return err
+				}
+				wanted = append(inUse, pins...)
+			}
+			if data, err = f.pinHost(from.Name, data, zone.Relative(zone.PinHost(host, f.port), served.Name+"."), wanted); err != nil {
+				return err
+			}
 		}
-	}
-	return data, nil
+		return nil
+	})
+	return data, err
 }
 
 // hostUnder returns the absolute name of a host, which may have been typed with the name after it.
@@ -91,32 +114,59 @@ func hostUnder(name, typed string) (string, error) {
 	return host, nil
 }
 
-func (f *pinning) pinHost(name string, data []byte, host string, pins []string) (_ []byte, err error) {
-	records, _ := zone.Parse(name, data) // Lines that cannot be served are left as they are.
-	at := zone.PinHost(host, f.port)
-	if cut := records.Cut(at); cut != "" {
-		return nil, fmt.Errorf("%s is delegated, so its keys belong in the zone on its own name servers. Add this there, and sign the zone:\n%s TLSA %s",
+// checkHost fails unless visitors could use a pin of a host.
+func (f *pinning) checkHost(served *zone.Served, host string, pins []string) error {
+	records, at := served.Records, zone.PinHost(host, f.port)
+	source, _ := records.Source(host, served.Name+".")
+	isAlias := len(records.Set(source, dns.TypeCNAME)) > 0
+	switch cut, dname := records.Cut(at), records.Redirect(at); {
+	case cut != "":
+		return fmt.Errorf("%s is delegated, so its keys belong in the zone on its own name servers. Add this there, and sign the zone:\n%s TLSA %s",
 			cut, at, strings.Join(pins, "\n"+at+" TLSA "))
-	}
-	if source, _ := records.Source(host, name+"."); source != host && source != "" {
-		return nil, fmt.Errorf("%s has no records but those of the wildcard %s, which would stop answering for it. "+
+	case dname != nil:
+		return fmt.Errorf("the DNAME record of %s leaves the keys of %s to %s. Pin them there, or use CNAME records in its place", dname.Hdr.Name, host, dname.Target)
+	case isAlias && strings.HasPrefix(source, "*."):
+		return fmt.Errorf("the wildcard %s is an alias, which has the keys of its target and cannot have its own. "+
+			"Pin the target, or first give each host a CNAME record of its own", source)
+	case source != host && source != "":
+		return fmt.Errorf("%s has no records but those of the wildcard %s, which would stop answering for it. "+
 			"Pin the wildcard with --host '%[2]s', or first give the host an address of its own", host, source)
+	case !isAlias && len(records.Addresses(host)) == 0:
+		return fmt.Errorf("%s has no address, so no visitor could use its key. Correct --host, or add the address first", host)
 	}
-	if len(records.Addresses(host))+len(records.Set(host, dns.TypeCNAME)) == 0 {
-		f.Notef("warning: %s has no address among the name's own records", host)
+	return nil
+}
+
+// pinsInUse returns the values of the pins that a visitor of a host finds now. They may be those of an alias's target, a
+// wildcard or the manager, which the host's first pin of its own would hide.
+func (f *pinning) pinsInUse(ctx context.Context, reader *zone.Reader, served *zone.Served, host string) (values []string, _ error) {
+	keys, err := reader.Keys(ctx, served, host, f.port)
+	if err != nil {
+		return nil, errUnread(fmt.Errorf("the keys that %s has now cannot be read: %w", host, err))
+	} else if keys.Party.Cut != "" {
+		return nil, fmt.Errorf("%s has its keys from %v, so --next cannot keep them. Give both certificates, without --next", host, keys.Party)
 	}
-	relative := strings.TrimSuffix(at, "."+name+".")
-	for _, rr := range records.Set(at, dns.TypeTLSA) {
-		value := strings.ToLower(strings.TrimPrefix(rr.String(), rr.Header().String()))
-		if f.next || slices.Contains(pins, value) {
+	for _, pin := range keys.Pins {
+		values = append(values, pinValue(pin))
+	}
+	return values, nil
+}
+
+func pinValue(pin dns.RR) string { return strings.ToLower(rrtext.ValueOf(pin)) }
+
+// pinHost gives some pins to a host, which is relative to the name.
+func (f *pinning) pinHost(name string, data []byte, at string, pins []string) (_ []byte, err error) {
+	records, _ := zone.Parse(name, data) // Lines that cannot be served are left as they are.
+	for _, rr := range records.Set(at+"."+name+".", dns.TypeTLSA) {
+		if f.next || slices.Contains(pins, pinValue(rr)) {
 			continue
 		}
-		if data, err = compose.Remove(name, data, relative+" TLSA "+value); err != nil {
+		if data, err = compose.Remove(name, data, at+" TLSA "+pinValue(rr)); err != nil {
 			return nil, err
 		}
 	}
 	for _, pin := range pins {
-		if data, err = compose.Add(name, data, relative+" TLSA "+pin); err != nil {
+		if data, err = compose.Add(name, data, at+" TLSA "+pin); err != nil {
 			return nil, err
 		}
 	}

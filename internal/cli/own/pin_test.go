@@ -38,6 +38,7 @@ func TestPinningAndChangingAKey(t *testing.T) {
 		"_443._tcp.far.shop.ark. TLSA " + next.Pin: {next.CertPath, "--host", "far"},
 		"would stop answering":                     {next.CertPath, "--host", "bob.users"},
 		"not a host under":                         {next.CertPath, "--host", "www.other.ark"},
+		"has no address":                           {next.CertPath, "--host", "wwww"},
 		"from 1 to":                                {next.CertPath, "--port", "0"},
 	} {
 		if said := u.Want(exit.Usage, append([]string{"pin", "shop"}, args...)...); !strings.Contains(said, why) {
@@ -45,7 +46,4 @@ func TestPinningAndChangingAKey(t *testing.T) {
 		}
 	}
 	u.WantVersion(c, 6)
-	if said := u.Want(exit.OK, "pin", "shop", next.CertPath, "--host", "wwww"); !strings.Contains(said, "has no address") {
-		t.Errorf("a slip in the host: %s", said)
-	}
 }

@@ -16,23 +16,23 @@ import (
 	"github.com/ark-registry/ark/internal/cli/home"
 	"github.com/ark-registry/ark/internal/cli/keyfile"
 	"github.com/ark-registry/ark/internal/cli/shell"
-	"github.com/ark-registry/ark/internal/gateway/lookalike"
-	"github.com/ark-registry/ark/internal/gateway/zone"
+	"github.com/ark-registry/ark/internal/gateway/zone/compose"
 	"github.com/ark-registry/ark/record"
 )
 
-// A protection is one run of "ark protect". The transfer to the new keys is its last write, so if it fails before that,
-// the old key alone can run it again.
+// A protection is one run of "ark protect". It works out which steps are left from what the registry has, so a run that
+// has failed anywhere is finished by the next.
 type protection struct {
 	*App
 	keyFiles, spares []string
 	manager          string // the name that takes everyday edits, or "" for none
 	noManager, yes   bool
 
-	name                   string
-	key                    record.Signer
-	planned                home.Sighting // the version of the name for which the steps were shown
-	mustClaim, mustAppoint bool          // the manager's name
+	name    string
+	key     record.Signer
+	signers []record.Signer // the key, and the spares once they have been opened
+	current *record.Record  // the version of the name for which the steps were shown
+	appointing
 }
 
 func (a *App) ProtectCommand() *cobra.Command {
@@ -44,8 +44,10 @@ func (a *App) ProtectCommand() *cobra.Command {
 One key that is lost or stolen then costs you no name. A spare is made if its file does not exist.
 
 Everyday edits still need only your key. They go to a second name, which this claims and appoints as
-the manager. The records that NAME has stay in it, win over the manager's, and need two keys to change.
-A name that has a manager keeps it.
+the manager. The records of NAME move there. A name that has a manager keeps it, and its own records.
+
+If your key is lost or stolen, make a new one, and run this again with that and both spares. It then
+replaces the old key, and copies the records to a new manager, since the old key holds the first.
 
 This shows its steps, and asks. If it is interrupted, run it again.`,
 		Example: "  ark protect example\n  ark protect example --spare /media/stick/office.key --spare /media/card/safe.key",
@@ -80,68 +82,86 @@ func (p *protection) run(ctx context.Context, typed string) (err error) {
 	if err != nil {
 		return err
 	}
-	p.key = keys[0]
-	if err := p.Briefly(ctx, p.plan); err != nil {
+	p.key, p.signers = keys[0], keys[:1]
+	if err := p.plan(ctx); err != nil {
 		return err
 	}
 	if err := p.confirm(); err != nil {
 		return err
 	}
-	owner, err := p.openKeys()
+	if err := p.openSpares(); err != nil {
+		return err
+	}
+	p.labelKeys()
+	p.PrintTo(p.Stderr, func() { err = p.writeAll(ctx) }) // A command prints one result.
 	if err != nil {
 		return err
 	}
-	p.PrintTo(p.Stderr, func() { err = p.writeAll(ctx, owner) }) // A command prints one result.
-	if err != nil {
-		return err
-	}
-	p.report(&owner)
+	p.report(new(p.owner()))
 	return nil
 }
 
 // plan finds which steps are left. If one of them could not be taken, it refuses before anything has been changed.
-func (p *protection) plan(ctx context.Context, c *client.Client) error {
-	current, err := p.read(ctx, c, p.name)
-	switch {
-	case err != nil:
-		return err
-	case current.Free():
-		return exit.Errorf(exit.NoOwner, "%s has no owner. Claim it first.", p.name)
-	case !current.Owner.Equal(record.Sole(p.key.Public())):
-		return exit.Errorf(exit.Refused, "nothing was written, since %s is protected already, or is not yours alone. Its owner is %s\n"+
-			"To change those keys, use \"ark transfer\".", p.name, p.DescribeOwner(&current.Owner))
+func (p *protection) plan(ctx context.Context) error {
+	if p.isPending(p.name) { // An interrupted run's last write decides what is left.
+		if err := p.writing(ctx, p.name, new(writeFlags), func(*writer) error { return nil }); err != nil {
+			return p.interrupted(err)
+		}
 	}
-	p.planned = home.Sighting{Version: current.Version, Digest: current.Digest()}
-	include, hasManager := zone.IncludeOf(p.name, current.Data)
-	switch {
-	case hasManager && p.noManager:
-		return exit.Errorf(exit.Usage, "nothing was written, since %s has the manager %s. Run \"ark dismiss %[1]s\" first.", p.name, include.Name)
-	case hasManager && p.manager == "":
-		p.manager = include.Name
-		return p.checkInclude(ctx, p.name, current.Data, current.Data) // for its warning, if the line has lapsed
-	case p.noManager:
+	err := p.Briefly(ctx, func(ctx context.Context, c *client.Client) (err error) {
+		if p.current, err = p.read(ctx, c, p.name); err != nil {
+			return err
+		} else if p.current.Free() {
+			return exit.Errorf(exit.NoOwner, "%s has no owner. Claim it first.", p.name)
+		}
+		managed, err := p.quietReader(c).Managed(ctx, p.current)
+		if err != nil {
+			return errUnread(err)
+		} else if managed != nil && !p.noManager { // What a manager itself includes is not served for the name that it manages.
+			return exit.Errorf(exit.Usage, "nothing was written, since %s holds the records of %s. Protect that name, and not its manager.", p.name, managed.Name)
+		}
 		return nil
-	}
-	isChosen := p.manager != ""
-	if !isChosen {
-		p.manager = strings.TrimSuffix(lookalike.Unicode(p.name), ".ark") + "-records"
-	}
-	if p.manager, err = p.OwnedName(p.manager); err != nil || p.manager == p.name {
-		return exit.Errorf(exit.Usage, "nothing was written. Choose a second name for everyday edits with --manager, or give --no-manager.")
-	}
-	other, err := p.read(ctx, c, p.manager)
+	})
 	if err != nil {
 		return err
+	} else if err := p.checkOwner(); err != nil {
+		return err
 	}
-	p.mustClaim, p.mustAppoint = other == nil, other == nil || include.Name != p.manager
-	// Do not adopt a name that already has data, unless the user has chosen it. Anybody can claim the manager's usual
-	// name and give it to this key, with records of their choice.
-	isUsable := other == nil || other.Owner.Equal(current.Owner) && (isChosen || len(other.Data) == 0)
-	if !isUsable {
-		return exit.Errorf(exit.Refused, "nothing was written, since %s has been claimed already. Choose another name for everyday edits with --manager.\n"+
-			"To have somebody else manage the records, run \"ark appoint\" first.", p.manager)
+	return p.Briefly(ctx, func(ctx context.Context, c *client.Client) error { return p.planManager(ctx, c, p.current) })
+}
+
+// checkOwner fails unless the name is the key's alone, or is protected by the two spares.
+func (p *protection) checkOwner() error {
+	now := &p.current.Owner
+	if now.Equal(record.Sole(p.key.Public())) {
+		return nil
 	}
-	return nil
+	if now.Threshold == 2 && len(now.Keys) == 3 && !slices.ContainsFunc(p.spares, isMissing) {
+		if err := p.openSpares(); err != nil || len(keysBesides(p.kept()[1:], now.Keys)) == 0 {
+			return err
+		}
+	}
+	return exit.Errorf(exit.Refused, "nothing was written, since %s is protected already, or is not yours alone. Its owner is %s\n"+
+		"To replace a lost key, name both spares with --spare. For any other change of keys, use \"ark transfer\".", p.name, p.DescribeOwner(now))
+}
+
+func isMissing(path string) bool {
+	_, err := os.Lstat(path)
+	return errors.Is(err, os.ErrNotExist)
+}
+
+// kept returns the keys that are known to be among the new owner's.
+func (p *protection) kept() []record.PublicKey { return record.PublicKeys(p.signers) }
+
+// owner returns the new owner, once the spares have been opened.
+func (p *protection) owner() record.Owner {
+	keys := p.kept()
+	slices.SortFunc(keys, func(j, k record.PublicKey) int { return bytes.Compare(j[:], k[:]) }) // as ownerFlags does
+	return record.Owner{Threshold: 2, Keys: keys}
+}
+
+func (p *protection) mustTransfer() bool {
+	return p.current.Owner.Threshold != 2 || len(keysBesides(p.current.Owner.Keys, p.kept())) > 0
 }
 
 func (p *protection) read(ctx context.Context, c *client.Client, name string) (*record.Record, error) {
@@ -153,9 +173,12 @@ func (p *protection) read(ctx context.Context, c *client.Client, name string) (*
 }
 
 func (p *protection) confirm() error {
+	if !p.mustAppoint && !p.mustTransfer() {
+		return nil
+	}
 	p.Notef("about to protect %s", p.name)
 	for _, path := range p.spares {
-		if _, err := os.Lstat(path); errors.Is(err, os.ErrNotExist) {
+		if isMissing(path) {
 			shell.PrintField(p.Stderr, "make the key", path)
 		} else {
 			shell.PrintField(p.Stderr, "use the key", path)
@@ -164,71 +187,86 @@ func (p *protection) confirm() error {
 	if p.mustClaim {
 		shell.PrintField(p.Stderr, "claim", p.manager+", for your key alone")
 	}
+	if len(p.moved) > 0 {
+		shell.PrintField(p.Stderr, "move", "these records to "+p.manager+"\n"+string(compose.Relative(p.name, p.moved)))
+	}
+	if p.dismissed != "" {
+		shell.PrintField(p.Stderr, "dismiss", p.dismissed+". Only the records that are moved will still be served, so check those.")
+	}
 	if p.mustAppoint {
 		shell.PrintField(p.Stderr, "appoint", p.manager+" as the manager")
 	}
-	shell.PrintField(p.Stderr, "transfer", p.name+" to any 2 of your key and those spares")
+	if p.mustTransfer() {
+		shell.PrintField(p.Stderr, "transfer", p.name+" to any 2 of your key and those spares")
+	}
+	for _, gone := range keysBesides(p.current.Owner.Keys, p.kept()) {
+		shell.PrintField(p.Stderr, "remove", p.DescribeOwner(new(record.Sole(gone))))
+	}
 	if p.yes {
 		return nil
 	}
-	return p.Confirm("Your key alone will no longer be able to change it.")
+	return p.Confirm("Your key alone will not be able to change it.")
 }
 
-// openKeys makes the spare keys that are missing, and returns the new owner. It opens each spare from its file, even a
-// new one, to be sure that it can sign. Otherwise the name could seem protected, and be lost with the next key that is
-// lost.
-func (p *protection) openKeys() (record.Owner, error) {
-	owner, choose := record.Owner{Threshold: 2, Keys: []record.PublicKey{p.key.Public()}}, noPassphrase
+// openSpares makes the spare keys that are missing. It opens each spare from its file, even a new one, to be sure that it
+// can sign. Otherwise the name could seem protected, and be lost with the next key that is lost.
+func (p *protection) openSpares() error {
+	choose := noPassphrase
 	if p.Attended() {
 		choose = p.OfferPassphrase
 	}
-	for _, path := range p.spares {
-		if _, err := os.Lstat(path); errors.Is(err, os.ErrNotExist) {
+	for _, path := range p.spares[len(p.signers)-1:] {
+		if isMissing(path) {
 			if _, err := keyfile.GenerateEncrypted(path, choose); err != nil {
-				return owner, shell.ExplainExists(err)
+				return shell.ExplainExists(err)
 			}
 		}
 		spare, err := p.Keys([]string{path})
 		if err != nil {
-			return owner, err
+			return err
 		}
-		if slices.Contains(owner.Keys, spare[0].Public()) {
-			return owner, exit.Errorf(exit.Usage, "nothing was written, since %s holds one of the other two keys. All three must differ.", path)
+		if slices.Contains(p.kept(), spare[0].Public()) {
+			return exit.Errorf(exit.Usage, "nothing was written, since %s holds one of the other two keys. All three must differ.", path)
 		}
-		owner.Keys = append(owner.Keys, spare[0].Public())
+		p.signers = append(p.signers, spare[0])
 	}
+	return nil
+}
+
+func (p *protection) labelKeys() {
 	labels := p.LabelsToShow()
 	for i, path := range append([]string{append(p.keyFiles, p.DefaultKey())[0]}, p.spares...) {
-		if labels[owner.Keys[i].Checksummed()] != "" {
+		if key := p.kept()[i]; labels[key.Checksummed()] != "" {
 			continue
-		}
-		if err := p.label(owner.Keys[i], strings.TrimSuffix(filepath.Base(path), ".key")); err != nil {
+		} else if err := p.label(key, strings.TrimSuffix(filepath.Base(path), ".key")); err != nil {
 			p.Notef("warning: %s has got no label: %v", path, err)
 		}
 	}
-	slices.SortFunc(owner.Keys, func(j, k record.PublicKey) int { return bytes.Compare(j[:], k[:]) }) // as ownerFlags does
-	return owner, nil
 }
 
-func (p *protection) writeAll(ctx context.Context, owner record.Owner) error {
-	var changes []change
-	if p.mustClaim {
-		changes = append(changes, change{Verb: claim, Name: p.manager, Owner: record.Sole(p.key.Public())})
+func (p *protection) writeAll(ctx context.Context) error {
+	changes := p.managerChanges(ctx)
+	if p.mustTransfer() {
+		changes = append(changes, change{Verb: transfer, Name: p.name, Owner: p.owner(), revise: keepData})
 	}
-	if p.mustAppoint {
-		changes = append(changes, p.appointment(ctx, p.name, p.manager))
-	}
-	from := p.planned
-	for _, ch := range append(changes, change{Verb: transfer, Name: p.name, Owner: owner}) {
-		f := writeFlags{keyFiles: p.keyFiles, yes: true}
+	from := home.Sighting{Version: p.current.Version, Digest: p.current.Digest()}
+	for _, ch := range changes {
+		f, signers := writeFlags{yes: true}, p.signers[:1]
 		if ch.Name == p.name {
-			f.base.Sighting, from = from, home.Sighting{Version: from.Version + 1}
+			f.base.Sighting, from, signers = from, home.Sighting{Version: from.Version + 1}, p.signers
 		}
-		if err := p.write(ctx, &f, ch); err != nil {
-			return exit.Errorf(exit.Of(err), "%w\nKeep %s and %s, and run the same command again.", err, p.spares[0], p.spares[1])
+		if err := p.writing(ctx, ch.Name, &f, func(w *writer) error { return w.carryOut(ch, signers) }); err != nil {
+			return p.interrupted(err)
 		}
 	}
 	return nil
+}
+
+// keepData is the revise of a transfer that dismisses no manager.
+func keepData(from *record.Record) ([]byte, error) { return from.Data, nil }
+
+func (p *protection) interrupted(err error) error {
+	return exit.Errorf(exit.Of(err), "%w\nKeep %s and %s, and run the same command again.", err, p.spares[0], p.spares[1])
 }
 
 func (p *protection) report(owner *record.Owner) {
@@ -241,6 +279,9 @@ func (p *protection) report(owner *record.Owner) {
 		p.Field("owner", p.DescribeOwner(owner))
 		if p.manager != "" {
 			p.Field("manager", p.manager+", whose records are served as its own. Make everyday edits there.")
+		}
+		if p.manager != "" && p.leavesRecords {
+			p.Printf("The records in %s itself win over the manager's, and need two keys to change.", p.name)
 		}
 		p.Printf("Next, move %s and %s to two different places, away from this machine.", p.spares[0], p.spares[1])
 		p.Printf("Until then, whoever has this machine has the name.")

@@ -29,10 +29,10 @@ func TestAProtectedNameOutlastsTheLossOrTheftOfItsEverydayKey(t *testing.T) {
 	u.Want(exit.OK, "claim", "shop", "@ A 192.0.2.1")
 	u.Want(exit.OK, protectShop(u)...)
 	u.Want(exit.OK, "add", "shop-records", "www", "A", "192.0.2.2")
-	wantSaid(t, u.Want(exit.OK, "lookup", "shop"), "@ A 192.0.2.1", "www.shop.ark. 300 A 192.0.2.2", "(office)", "(safe)")
+	wantSaid(t, u.Want(exit.OK, "lookup", "shop"), "shop.ark. 300 A 192.0.2.1", "www.shop.ark. 300 A 192.0.2.2", "(office)", "(safe)")
 	u.Want(exit.Refused, "release", "shop", "--yes")
 	u.Want(exit.Refused, "dismiss", "shop")
-	wantSaid(t, u.Want(exit.Refused, protectShop(u)...), "any 2 of these 3 keys", "(office)")
+	wantSaid(t, u.Want(exit.Refused, "protect", "shop", "--spare", u.File("away.key"), "--spare", u.File("safe.key")), "any 2 of these 3 keys", "(office)")
 
 	u.Want(exit.OK, "keygen", u.File("new.key"))
 	key := func(stem string) string { return clitest.Must(keyfile.Public(u.File(stem + ".pub"))).Checksummed() }

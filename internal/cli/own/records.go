@@ -49,7 +49,8 @@ func (a *App) RemoveCommand() *cobra.Command {
 	}, a.removeRecords)
 }
 
-func (a *App) addRecords(name string, data []byte, lines []string) ([]byte, error) {
+func (a *App) addRecords(ctx context.Context, from *record.Record, lines []string) ([]byte, error) {
+	name, data := from.Name, from.Data
 	lines, warnings, err := compose.MendLines(name, data, lines)
 	if a.warnOfRecords(warnings); err != nil {
 		return nil, err
@@ -59,12 +60,16 @@ func (a *App) addRecords(name string, data []byte, lines []string) ([]byte, erro
 			return nil, err
 		}
 	}
-	return data, nil
+	if bytes.Equal(data, from.Data) {
+		err = a.refuseLapsedAgain(ctx, from, lines)
+	}
+	return data, err
 }
 
 // removeRecords removes the records that match some patterns. A record that is absent is no error, so that a script can
 // run twice.
-func (a *App) removeRecords(name string, data []byte, patterns []string) ([]byte, error) {
+func (a *App) removeRecords(_ context.Context, from *record.Record, patterns []string) ([]byte, error) {
+	name, data := from.Name, from.Data
 	for _, pattern := range patterns {
 		// A variable that is not set leaves only a space inside the quotes, and the rest would match more than was meant.
 		if strings.Trim(pattern, " \t") != pattern {
@@ -85,8 +90,8 @@ func (a *App) removeRecords(name string, data []byte, patterns []string) ([]byte
 	return data, nil
 }
 
-// A reviser returns a name's data with a command's change made to it.
-type reviser func(name string, data []byte, lines []string) ([]byte, error)
+// A reviser returns a version's data with a command's change made to it.
+type reviser func(ctx context.Context, from *record.Record, lines []string) ([]byte, error)
 
 // recordsCommand is revisingCommand for a command whose arguments are records.
 func (a *App) recordsCommand(cmd *cobra.Command, revise reviser) *cobra.Command {
@@ -103,6 +108,7 @@ type lineReader func(args []string) (lines []string, given []byte, err error)
 func (a *App) revisingCommand(cmd *cobra.Command, read lineReader, revise reviser) *cobra.Command {
 	var f writeFlags
 	f.register(cmd)
+	f.registerHarms(cmd)
 	cmd.Args = cobra.MinimumNArgs(2)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		name, err := a.OwnedName(args[0])
@@ -115,8 +121,10 @@ func (a *App) revisingCommand(cmd *cobra.Command, read lineReader, revise revise
 		}
 		ch := change{Verb: set, Name: name, given: given, redoable: true, checksServers: true}
 		ch.revise = func(from *record.Record) ([]byte, error) {
-			data, err := revise(name, from.Data, lines)
-			if err != nil {
+			data, err := revise(cmd.Context(), from, lines)
+			if exit.Of(err) == exit.Unavailable {
+				return nil, err
+			} else if err != nil {
 				return nil, exit.Errorf(exit.Usage, "nothing was written: %w", err)
 			}
 			return data, a.checkData(name, from.Data, data)
@@ -161,6 +169,7 @@ func (a *App) EditCommand() *cobra.Command {
 		},
 	}
 	f.register(cmd)
+	f.registerHarms(cmd)
 	f.base.register(cmd)
 	return cmd
 }

@@ -96,7 +96,7 @@ func (w *writer) redeem(code string, key record.Signer, keepRegistrar bool) erro
 		} else if _, err := w.keep(result); err != nil {
 			return exit.Errorf(exit.Error, "%s includes its plan, but the certificate cannot be stored: %w\nMend that, and run the same command again", w.target, err)
 		}
-		current = result.Certified.Record
+		current, taking.revise = result.Certified.Record, keepData
 	default: // Dismiss any manager. The registrar has chosen it, and could otherwise go on deciding what the name resolves to.
 		taking.revise = w.absorb
 	}
@@ -108,11 +108,11 @@ func (w *writer) redeem(code string, key record.Signer, keepRegistrar bool) erro
 func (w *writer) absorb(from *record.Record) ([]byte, error) {
 	ctx, cancel := w.limit(w.ctx)
 	defer cancel()
-	served, err := zone.NewReader(w.client).Records(ctx, from)
+	served, err := w.quietReader(w.client).Serve(ctx, from)
 	if err != nil {
 		return nil, &owner.ReadError{Name: from.Name, Cause: err}
 	}
-	data, err := compose.Absorbed(from.Name, handover.WithoutNotes(from.Data), served)
+	data, err := compose.Absorbed(handover.WithoutNotes(from.Data), served)
 	if err != nil {
 		return nil, exit.Errorf(exit.Refused, "nothing was written: %v\nAdd --keep-registrar, and then give the name other records with \"ark set\".", err)
 	}
@@ -200,6 +200,7 @@ func (w *writer) planFor(current *record.Record, registrar record.PublicKey) ([]
 		return nil, err
 	}
 	writes, keys := &owner.Writer{Registry: w.client, Limit: w.limit}, []record.Signer{key}
+	writes.BeforeRescue = w.BeforeRescue(w.client.Verifier())
 	for _, step := range []owner.Change{
 		{Verb: claim, Name: name, Owner: record.Sole(key.Public()), Data: current.Data,
 			Extensions: plan.Extensions, Keys: keys},

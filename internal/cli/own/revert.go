@@ -39,6 +39,7 @@ asks, or without a terminal needs VERSION or --from. The owner always stays as i
 	}
 	f.register(cmd)
 	f.base.register(cmd)
+	f.registerHarms(cmd)
 	f.base.registerForce(cmd)
 	return cmd
 }

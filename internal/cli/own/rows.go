@@ -55,6 +55,7 @@ func NewBatch(h *home.Home, verb owner.Verb, cmd *cobra.Command) *Batch {
 		b.named.register(cmd, "owner", "the owner, if not just the signing key")
 		b.flags.registerWait(cmd)
 	case set:
+		b.flags.registerHarms(cmd)
 		cmd.Flags().BoolVar(&b.empty, "empty", false, "allow a cell with no records to remove a name's data")
 		cmd.Flags().BoolVar(&b.flags.base.force, "force", false, "replace data even if it has not been seen here")
 	case transfer:

@@ -36,7 +36,8 @@ will happen, and asks. The recipient runs "ark request", and you name that file 
 proves that their keys work. --to is for keys that are at hand: named with --key, in your SSH agent,
 or in a file beside their .pub file, whose passphrase is then asked for.
 
-If the name goes to somebody else, its manager is dismissed, and the manager's records become its own.` + handoverHelp + rerunHelp,
+If the name goes to somebody else, its manager is dismissed, and the manager's records become its own.
+That is also done when one of several keys is replaced, if that key has held the manager.` + handoverHelp + rerunHelp,
 		Example: "  ark transfer example --request example.request\n  ark transfer example --to a.pub --to b.pub --to c.pub --threshold 2",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {

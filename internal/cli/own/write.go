@@ -27,6 +27,7 @@ type writeFlags struct {
 	command      *cobra.Command // nil for a row, and for a command that has no --job
 	base         baseFlags
 	yes          bool
+	acceptsHarms bool // an edit may change more than its text shows
 	released     bool // a claim that is drafted is of a name that has been released
 	wait         bool // a claim waits for the registry to open
 	unshown      bool // the change is one of many, so its steps are not shown

@@ -130,7 +130,7 @@ func (c *command) gain(v *view, code string, months int) (*write, error) {
 		return nil, err
 	}
 	records := served.Records
-	data, err := compose.Absorbed(v.name, v.record().Data, records)
+	data, err := compose.Absorbed(v.record().Data, served)
 	if err != nil {
 		return nil, refuse(againstPolicy, "%v", err)
 	}

@@ -152,19 +152,9 @@ func (c *comparison) judgeLost(rr dns.RR, keepsManager bool) {
 
 // judgeKeys finds the hosts whose keys the write would leave to somebody else, or to nobody, without saying so.
 func (c *comparison) judgeKeys() {
-	var hosts []string
-	ports := []uint16{webPort}
-	for _, rr := range slices.Concat(c.before.Records, c.after.Records) {
-		h := rr.Header()
-		if locatesHost(h) && !servicePart.MatchString(h.Name) && !slices.Contains(hosts, h.Name) {
-			hosts = append(hosts, h.Name)
-		}
-		label, _, _ := strings.Cut(strings.TrimPrefix(h.Name, "_"), ".")
-		if port, err := strconv.ParseUint(label, 10, 16); err == nil && pinnedHost(h) != "" && !slices.Contains(ports, uint16(port)) {
-			ports = append(ports, uint16(port))
-		}
-	}
-	for _, host := range hosts {
+	all := slices.Concat(c.before.Records, c.after.Records)
+	ports := all.ports()
+	for _, host := range all.hosts() {
 		if !c.before.addressOf(host).leadsSomewhere() || !c.after.addressOf(host).leadsSomewhere() {
 			continue
 		}
@@ -174,6 +164,28 @@ func (c *comparison) judgeKeys() {
 			}
 		}
 	}
+}
+
+// hosts returns those that a visitor may ask for.
+func (rs Records) hosts() (hosts []string) {
+	for _, rr := range rs {
+		if h := rr.Header(); locatesHost(h) && !servicePart.MatchString(h.Name) && !slices.Contains(hosts, h.Name) {
+			hosts = append(hosts, h.Name)
+		}
+	}
+	return hosts
+}
+
+// ports returns the web's port, and each other that some host has pins for.
+func (rs Records) ports() []uint16 {
+	ports := []uint16{webPort}
+	for _, rr := range rs {
+		label, _, _ := strings.Cut(strings.TrimPrefix(rr.Header().Name, "_"), ".")
+		if port, err := strconv.ParseUint(label, 10, 16); err == nil && pinnedHost(rr.Header()) != "" && !slices.Contains(ports, uint16(port)) {
+			ports = append(ports, uint16(port))
+		}
+	}
+	return ports
 }
 
 // maxPortsJudged bounds the work that a manager can give an owner's writes. The owner's own ports come first.

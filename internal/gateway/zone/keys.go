@@ -111,6 +111,8 @@ type Keys struct {
 	Hosts []string
 	// Why follows "has published no key", if there is no Party.
 	Why string
+
+	overruled Party // whose pins do not count, since an alias on the way has its own
 }
 
 // An Asker answers questions about any host under .ark.
@@ -198,6 +200,7 @@ func (ask Asker) accept(keys Keys, pins Answer) (Keys, error) {
 			}
 		}
 		if isPinned {
+			keys.overruled = pins.Party
 			keys.Why += fmt.Sprintf(": %s has keys for another port, so those of %v do not count", host, pins.Party)
 			return keys, nil
 		}

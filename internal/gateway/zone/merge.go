@@ -116,6 +116,9 @@ func (s *Served) Written() Records {
 	return s.Records.where(func(rr dns.RR) bool { return !slices.Contains(s.guards, rr) })
 }
 
+// Managers returns the records that are served from the included text.
+func (s *Served) Managers() Records { return slices.Clone(s.managed) }
+
 // where returns a copy with the records that pass a test.
 func (rs Records) where(test func(dns.RR) bool) Records {
 	return slices.DeleteFunc(slices.Clone(rs), func(rr dns.RR) bool { return !test(rr) })

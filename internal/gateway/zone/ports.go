@@ -91,3 +91,34 @@ func (s *Served) guard(host string, ttl uint32) {
 		s.Records, s.guards = append(s.Records, guard), append(s.guards, guard)
 	}
 }
+
+// Absorbed returns the records that the name must have as its own, to serve visitors as it does now with no manager.
+//
+// Those are all that it serves, guards included. But the manager's pins then pass for the owner's, so an alias of the
+// owner's that has pins for one port would take the manager's for the others. Such an alias gets a pin that matches no
+// key, at each name that could answer for those ports.
+func (s *Served) Absorbed() Records {
+	const unpinnedPort, privateUsage = 0, 255
+	records, ports := slices.Clone(s.Records), append(s.Records.ports(), unpinnedPort)
+	for _, host := range s.own.records.hosts() {
+		if !slices.ContainsFunc(ports, func(port uint16) bool { return s.Keys(host, port).overruled.Managed }) {
+			continue
+		}
+		names := []string{"*._tcp." + host}
+		for _, rr := range s.Records {
+			for name := rr.Header().Name; Within(name, "_tcp."+host); name = Parent(name) {
+				if Parent(name) == "_tcp."+host && portPrefix.ReplaceAllString(name, "") == host {
+					names = append(names, name)
+				}
+			}
+		}
+		for _, name := range names {
+			_, fits := dns.IsDomainName(name)
+			if fits && records.Cut(name) == "" && len(records.Set(name, dns.TypeTLSA))+len(records.Set(name, dns.TypeCNAME)) == 0 {
+				header := dns.RR_Header{Name: name, Rrtype: dns.TypeTLSA, Class: dns.ClassINET, Ttl: DefaultTTL}
+				records = append(records, &dns.TLSA{Hdr: header, Usage: privateUsage, Certificate: "00"})
+			}
+		}
+	}
+	return records
+}

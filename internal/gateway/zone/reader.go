@@ -129,6 +129,21 @@ func (r *Reader) Draft(ctx context.Context, from *record.Record, data []byte, fo
 	return &record.Record{Content: next}, err
 }
 
+// Keys is Served.Keys, and also follows aliases into other names. It asks no delegation's servers.
+func (r *Reader) Keys(ctx context.Context, served *Served, host string, port uint16) (Keys, error) {
+	names := map[string]*Served{served.Name: served}
+	return FindKeys(func(host string, qtype uint16) (_ Answer, err error) {
+		name := Registered(host)
+		if _, known := names[name]; !known && record.WellSpelt(name) {
+			_, names[name], err = r.Find(ctx, name)
+		}
+		if names[name] == nil {
+			return Answer{}, err
+		}
+		return names[name].Ask(host, qtype), nil
+	}, host, port)
+}
+
 // Records returns only the records of Serve.
 func (r *Reader) Records(ctx context.Context, of *record.Record) (Records, error) {
 	served, err := r.Serve(ctx, of)

@@ -13,8 +13,7 @@ import (
 var hiddenInclude = []byte("@ NS a.example.net.\n@ NS b.example.net.\n" + strings.Repeat("$TTL 300\n", 98) + "$INCLUDE backdoor.ark 1\n")
 
 func TestAnIncludeThatDoesNotCountIsAbsorbedToo(t *testing.T) {
-	served, _ := zone.Parse("shop.ark", hiddenInclude)
-	if data, err := compose.Absorbed("shop.ark", hiddenInclude, served); err != nil || bytes.Contains(data, []byte("backdoor")) {
+	if data, err := compose.Absorbed(hiddenInclude, zone.Serve("shop.ark", hiddenInclude, nil)); err != nil || bytes.Contains(data, []byte("backdoor")) {
 		t.Errorf("the data is %q, and the error %v", data, err)
 	}
 }

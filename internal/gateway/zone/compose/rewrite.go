@@ -84,11 +84,10 @@ func lineOf(name string, rr dns.RR) string {
 	return fmt.Sprintf(`%s\# %d %x`, start, len(rdata), rdata)
 }
 
-// Absorbed returns data with no $INCLUDE line that serves the same records as before. served is what the name serves
-// now, with the included text. Its guards are copied too, or the dismissed manager's wildcards would answer for the
-// ports of the owner's hosts.
-func Absorbed(name string, data []byte, served zone.Records) ([]byte, error) {
-	data, err := Rewrite(name, zone.WithoutInclude(data), served)
+// Absorbed returns data with no $INCLUDE line that serves what the name serves now, with the included text.
+func Absorbed(data []byte, served *zone.Served) ([]byte, error) {
+	name := served.Name
+	data, err := Rewrite(name, zone.WithoutInclude(data), served.Absorbed())
 	if err != nil {
 		return nil, fmt.Errorf("the records that %s includes cannot be made its own: %w", name, err)
 	}

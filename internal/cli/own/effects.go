@@ -1,0 +1,180 @@
+package own
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/cli/exit"
+	"github.com/ark-registry/ark/internal/cli/shell"
+	"github.com/ark-registry/ark/internal/gateway/zone"
+	"github.com/ark-registry/ark/internal/zonetext"
+	"github.com/ark-registry/ark/record"
+)
+
+// This file judges an edit by what visitors would be served before and after it, and not by the name's text.
+
+// registerHarms gives an edit its --yes.
+func (f *writeFlags) registerHarms(cmd *cobra.Command) {
+	// --yes lets a script make an edit that also takes other records out of service, or leaves a host's key to somebody
+	// else. It is off by default because the edit's text shows neither. Give it once you have read what they are.
+	cmd.Flags().BoolVarP(&f.acceptsHarms, "yes", "y", false, "go on even if other records would stop being served")
+}
+
+// A quietArchive is a zone.Archive that shows no free name to a server. It looks each name up once, so that what is
+// served before and after a write differs only by that write.
+type quietArchive struct {
+	*client.Client
+	app   *App
+	found *sync.Map // of *client.Result, by name
+}
+
+func (a *App) quietReader(c *client.Client) *zone.Reader {
+	reader := zone.NewReader(quietArchive{c, a, new(sync.Map)})
+	if a.others != nil {
+		reader.Histories = a.others.histories
+	}
+	return reader
+}
+
+func (q quietArchive) Lookup(ctx context.Context, name string) (*client.Result, error) {
+	if known, ok := q.found.Load(name); ok {
+		return known.(*client.Result), nil
+	}
+	found, err := q.app.findQuietly(ctx, q.Client, name)
+	if err == nil {
+		q.found.Store(name, found)
+	}
+	return found, err
+}
+
+// A forecast is what an edit would do to visitors.
+type forecast struct {
+	zone.Effect
+	warnings []string
+}
+
+// checkEffects refuses an edit whose new records would not be served, and asks before one that would do other harm.
+func (w *writer) checkEffects(ch change, from *record.Record, data []byte) error {
+	patience := w.Timeout
+	if ch.dismisses {
+		patience = min(patience, warningPatience)
+	}
+	ctx, cancel := context.WithTimeout(w.ctx, patience)
+	defer cancel()
+	f, err := w.foresee(ctx, from, data)
+	switch {
+	case errors.As(err, new(*zonetext.UnownedError)) || errors.Is(err, record.ErrTooLarge):
+		return exit.Errorf(exit.Usage, "nothing was written: %w", err)
+	case err != nil && (ch.dismisses || w.flags.acceptsHarms): // An owner's edit must not depend on the manager's shard.
+		w.Notef("warning: could not check what else this changes, since %s", shell.Printable(err.Error()))
+		return nil
+	case err != nil:
+		return exit.Errorf(exit.Unavailable, "nothing was written, since what else this would change cannot be told: %w\n"+
+			"See \"ark status\", and try again. To write it all the same, add --yes.", err)
+	case len(f.Futile) > 0 && !ch.isRaw:
+		return exit.Errorf(exit.Usage, "nothing was written: %s", shell.Printable(strings.Join(f.Futile, "\n")))
+	}
+	w.warnOfRecords(f.warnings)
+	harms := shell.Printable(strings.Join(f.Harms, "\n"))
+	switch {
+	case len(f.Harms) == 0:
+	case w.flags.acceptsHarms || ch.isRaw:
+		w.warnOfRecords(f.Harms)
+	case w.flags.unshown || !canAsk():
+		return exit.Errorf(exit.Usage, "nothing was written, since this would change more than its text shows:\n%s\nIf you mean that, add --yes.", harms)
+	default:
+		shell.PrintField(w.Stderr, "and also", harms)
+		return w.Confirm("That is more than its text shows.")
+	}
+	return nil
+}
+
+// foresee compares what is served before and after an edit. The records of a name that is there to manage another are
+// judged as that other's.
+func (w *writer) foresee(ctx context.Context, from *record.Record, data []byte) (f forecast, _ error) {
+	reader := w.quietReader(w.client)
+	next, err := reader.Draft(ctx, from, data, w.client.Verifier().Roster().Rules.RecordFormat())
+	if err != nil {
+		return f, err
+	}
+	managed, err := reader.Managed(ctx, from)
+	if err != nil {
+		return f, err
+	}
+	var before, after *zone.Served
+	if managed != nil {
+		if before, err = reader.ServeWith(ctx, managed, &zone.Inclusion{Record: from, InForce: true}); err == nil {
+			after, err = reader.ServeWith(ctx, managed, &zone.Inclusion{Record: next, InForce: true})
+		}
+	} else if before, err = reader.Serve(ctx, from); err == nil {
+		after, err = reader.Serve(ctx, next)
+	}
+	if err != nil {
+		return f, err
+	}
+	f.Effect = zone.Compare(before, after, managed != nil)
+	// A name's own manager has the records that the name had, so to dismiss it takes the site down.
+	manager, successor := before.Inclusion.Manager(), after.Inclusion.Manager()
+	dropsOwn := managed == nil && manager != nil && successor != manager && zone.IsDedicated(manager, from)
+	for _, gone := range f.Replaced {
+		if dropsOwn {
+			f.Harms = append(f.Harms, gone+", which is kept in "+manager.Name+", would no longer be served")
+		} else {
+			f.warnings = append(f.warnings, "the manager's record is then not served: "+gone)
+		}
+	}
+	f.warnings = append(f.warnings, inertIn(after)...)
+	return f, nil
+}
+
+// inertIn explains the lines of a name that have lapsed.
+func inertIn(served *zone.Served) (lines []string) {
+	if served.Inclusion != nil && !served.Inclusion.InForce {
+		lines = append(lines, served.Inclusion.WhyInert())
+	}
+	for _, host := range served.Lapsed {
+		lines = append(lines, zone.WhyLapsed(host))
+	}
+	return lines
+}
+
+// served returns what a version of a name serves now, for a command that is about to write.
+func (a *App) served(ctx context.Context, r *record.Record) (served *zone.Served, _ error) {
+	err := a.Briefly(ctx, func(ctx context.Context, c *client.Client) (err error) {
+		reader := a.quietReader(c)
+		if served, err = reader.Serve(ctx, r); err != nil {
+			return errUnread(err)
+		}
+		return nil
+	})
+	return served, err
+}
+
+func errUnread(err error) error {
+	return exit.Errorf(exit.Unavailable, "nothing was written, since %w\nSee \"ark status\", and try again.", err)
+}
+
+// refuseLapsedAgain refuses to add a line that the name has already, if its name server has lapsed. Nothing would change, and
+// the command would seem to have brought the server back.
+func (a *App) refuseLapsedAgain(ctx context.Context, from *record.Record, lines []string) error {
+	asked := zone.ServersInOtherNames(from.Name, []byte(strings.Join(lines, "\n")))
+	if len(asked) == 0 {
+		return nil
+	}
+	served, err := a.served(ctx, from)
+	if err != nil {
+		return err
+	}
+	for _, host := range asked {
+		if slices.Contains(served.Lapsed, host) {
+			return errors.New(zone.WhyLapsed(host))
+		}
+	}
+	return nil
+}

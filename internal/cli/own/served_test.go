@@ -1,0 +1,197 @@
+package own
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/ark-registry/ark/internal/cli/clitest"
+	"github.com/ark-registry/ark/internal/cli/exit"
+	"github.com/ark-registry/ark/internal/cli/keyfile"
+	"github.com/ark-registry/ark/internal/gateway/dnstest"
+	"github.com/ark-registry/ark/internal/gateway/zone"
+	"github.com/ark-registry/ark/internal/gateway/zone/rrtext"
+	"github.com/ark-registry/ark/record"
+)
+
+// A visitor sees what shop.ark serves.
+type visitor struct {
+	*testing.T
+	*zone.Reader
+}
+
+func newShop(t *testing.T, lines ...string) (*clitest.User, visitor) {
+	u := clitest.NewUser(t)
+	u.Want(exit.OK, append([]string{"claim", "shop"}, lines...)...)
+	return u, visitor{t, zone.NewReader(u.Cluster.Client())}
+}
+
+func (v visitor) served() *zone.Served {
+	v.Helper()
+	_, served, err := v.Find(v.Context(), "shop.ark")
+	if err != nil {
+		v.Fatal(err)
+	}
+	return served
+}
+
+func (v visitor) wantRecords(want ...string) {
+	v.Helper()
+	var got []string
+	for _, rr := range v.served().Written() {
+		h := rr.Header()
+		got = append(got, fmt.Sprint(zone.Relative(h.Name, "shop.ark."), " ", rrtext.TypeName(h.Rrtype), " ", rrtext.ValueOf(rr)))
+	}
+	if slices.Sort(got); !slices.Equal(got, slices.Sorted(slices.Values(want))) {
+		v.Errorf("shop.ark serves %q, and not %q", got, want)
+	}
+}
+
+func (v visitor) wantKeys(host string, want ...*dnstest.Identity) {
+	v.Helper()
+	var got []string
+	for _, pin := range clitest.Must(v.Keys(v.Context(), v.served(), host, 443)).Pins {
+		got = append(got, pinValue(pin))
+	}
+	if !slices.EqualFunc(got, want, func(pin string, id *dnstest.Identity) bool { return pin == id.Pin }) {
+		v.Errorf("%s has the keys %q", host, got)
+	}
+}
+
+func TestAPinIsJudgedWithTheManagersRecords(t *testing.T) {
+	u, v := newShop(t)
+	site := dnstest.NewIdentity(t, "shop.ark", nil)
+	u.Want(exit.OK, "claim", "plan", "@ NS ns.example.")
+	u.Want(exit.OK, "appoint", "shop", "plan")
+	wantSaid(t, u.Want(exit.Usage, "pin", "shop", site.CertPath), "is delegated", site.Pin)
+	wantSaid(t, u.Want(exit.Usage, "add", "shop", "@ TXT hello"), "NS ns.example., which the manager has set", "--yes")
+	v.wantRecords("@ NS ns.example.")
+
+	u.Want(exit.OK, "set", "plan", "* A 192.0.2.1")
+	wantSaid(t, u.Want(exit.Usage, "pin", "shop", site.CertPath, "--host", "www"), "would stop answering")
+	wantSaid(t, u.Want(exit.Usage, "add", "shop", "www TXT hello"), "would lose its address")
+	wantSaid(t, u.Want(exit.OK, "add", "shop", "www TXT hello", "--yes"), "would lose its address")
+}
+
+func TestTheNextPinKeepsTheKeysThatVisitorsAccept(t *testing.T) {
+	u, v := newShop(t, "@ A 192.0.2.1", "www CNAME @", "blog CNAME host.ark.")
+	old, next := dnstest.NewIdentity(t, "shop.ark", nil), dnstest.NewIdentity(t, "shop.ark", nil)
+	u.Want(exit.OK, "pin", "shop", old.CertPath)
+	u.Want(exit.OK, "claim", "host", "@ A 192.0.2.2", "_443._tcp TLSA "+old.Pin)
+	u.Want(exit.OK, "claim", "plan", "app A 192.0.2.3", "_443._tcp.app TLSA "+old.Pin)
+	u.Want(exit.OK, "appoint", "shop", "plan")
+	u.Want(exit.OK, "pin", "shop", next.CertPath, "--next", "--host", "@,www,blog,app")
+	for _, host := range []string{"shop.ark.", "www.shop.ark.", "blog.shop.ark.", "app.shop.ark."} {
+		v.wantKeys(host, old, next)
+	}
+	wantSaid(t, u.Want(exit.Usage, "remove", "shop", "_443._tcp.blog"), "chosen by the owner of host.ark")
+}
+
+func TestNoEditIsSavedForAServerThatHasLapsed(t *testing.T) {
+	u, v := newShop(t)
+	u.Want(exit.OK, "claim", "host", "ns A 192.0.2.53")
+	u.Want(exit.OK, "add", "shop", "old NS ns.host.ark.")
+	u.Want(exit.OK, "release", "host", "--yes")
+	u.Want(exit.OK, "claim", "host", "ns A 192.0.2.54", "--from", "2")
+	rows := u.File("rows.csv")
+	clitest.Must(0, os.WriteFile(rows, []byte("name,data\nshop,\"old NS ns.host.ark.\nnew NS ns.host.ark.\"\n"), 0o600))
+	for _, args := range [][]string{
+		{"add", "shop", "new NS ns.host.ark.", "--yes"}, {"add", "shop", "old NS ns.host.ark."}, {"set", "shop", "new NS ns.host.ark."}, {"bulk", "set", rows},
+	} {
+		wantSaid(t, u.Want(exit.Usage, args...), "has lapsed")
+	}
+	wantSaid(t, u.Want(exit.OK, "add", "shop", "@ TXT hello"), "has lapsed")
+	u.Want(exit.OK, "remove", "shop", "old")
+	u.Want(exit.OK, "add", "shop", "new NS ns.host.ark.")
+	v.wantRecords(`@ TXT "hello"`, "new NS ns.host.ark.")
+}
+
+func TestADismissedManagersWildcardGetsNoPortOfTheBuyersHost(t *testing.T) {
+	site, managers := dnstest.NewIdentity(t, "shop.ark", nil), dnstest.NewIdentity(t, "shop.ark", nil)
+	u, v := newShop(t, "@ A 192.0.2.1", "www CNAME @", "_443._tcp TLSA "+site.Pin)
+	u.Want(exit.OK, "claim", "plan", "*.www TLSA "+managers.Pin)
+	u.Want(exit.OK, "appoint", "shop", "plan")
+	u.Want(exit.OK, "transfer", "shop", "--to", record.GenerateKey().Public().Checksummed(), "--unproven", "--yes")
+	v.wantKeys("www.shop.ark.", site)
+}
+
+func TestAProtectedNameTakesEverydayEditsAndSurvivesATheft(t *testing.T) {
+	recoveries := map[string]func(u *clitest.User){
+		"by protect": func(*clitest.User) {},
+		"by transfer": func(u *clitest.User) {
+			u.Want(exit.OK, "transfer", "shop", "--to", u.File("new.pub")+","+u.File("office.pub")+","+u.File("safe.pub"), "--threshold", "2",
+				"--key", u.File("office.key"), "--key", u.File("safe.key"), "--yes")
+			if bytes := clitest.Must(u.Cluster.Client().Lookup(t.Context(), "shop.ark")).Record.Data; strings.Contains(string(bytes), "$INCLUDE") {
+				t.Errorf("after the transfer the name has:\n%s", bytes)
+			}
+		},
+		"by a program that keeps the manager": func(u *clitest.User) {
+			c, key := u.Cluster.Client(), func(stem string) record.PrivateKey { return clitest.Must(keyfile.Read(u.File(stem + ".key"))) }
+			from := clitest.Must(c.Lookup(t.Context(), "shop.ark")).Record
+			clitest.Must(c.Transfer(t.Context(), from, record.Sole(key("new").Public()), key("office"), key("safe")))
+		},
+	}
+	for how, begin := range recoveries {
+		t.Run(how, func(t *testing.T) {
+			u, v := newShop(t, "@ A 192.0.2.1", "www.shop.ark. CNAME @", "@ MX 10 mail.example.")
+			site := dnstest.NewIdentity(t, "shop.ark", nil)
+			u.Want(exit.OK, protectShop(u)...)
+			v.wantRecords("@ A 192.0.2.1", "www CNAME shop.ark.", "@ MX 10 mail.example.")
+			u.Want(exit.OK, "remove", "shop-records", "@ A")
+			u.Want(exit.OK, "add", "shop-records", "@ A 192.0.2.2")
+			u.Want(exit.OK, "pin", "shop-records", site.CertPath)
+			v.wantKeys("www.shop.ark.", site)
+			want := []string{"@ A 192.0.2.2", "www CNAME shop.ark.", "@ MX 10 mail.example.", "_443._tcp TLSA " + site.Pin}
+			v.wantRecords(want...)
+			wantSaid(t, u.Want(exit.Usage, "protect", "shop-records", "--yes"), "holds the records of shop.ark")
+			wantSaid(t, u.Want(exit.Usage, "dismiss", "shop", "--key", u.File("office.key"), "--key", u.File("safe.key")), "would no longer be served")
+
+			u.Want(exit.OK, "keygen", u.File("thief.key"))
+			wantSaid(t, u.Want(exit.OK, "transfer", "shop-records", "--to", u.File("thief.pub"), "--yes"), "holds the records of shop.ark")
+			u.Want(exit.OK, "keygen", u.File("new.key"))
+			begin(u)
+			v.wantRecords(want...)
+			wantSaid(t, u.Want(exit.OK, protectShop(u, "--key", u.File("new.key"))...), "shop-records-2.ark")
+			u.Want(exit.OK, "add", "shop-records", "login A 192.0.2.66", "--key", u.File("thief.key"))
+			u.Want(exit.Refused, "dismiss", "shop", "--yes", "--key", u.File("owner.key"), "--key", u.File("safe.key"))
+			u.Want(exit.OK, "add", "shop-records-2", "blog A 192.0.2.3", "--key", u.File("new.key"))
+			v.wantRecords(append(want, "blog A 192.0.2.3")...)
+		})
+	}
+}
+
+func TestAnEverydayEditThatTheNameItselfWouldHideIsRefused(t *testing.T) {
+	u, v := newShop(t, "@ A 192.0.2.1")
+	u.Want(exit.OK, "claim", "shop-records")
+	u.Want(exit.OK, "appoint", "shop", "shop-records")
+	wantSaid(t, u.Want(exit.OK, protectShop(u)...), "win over the manager's")
+	wantSaid(t, u.Want(exit.Usage, "add", "shop-records", "@ A 192.0.2.2"), "the records in shop.ark itself win")
+	v.wantRecords("@ A 192.0.2.1")
+}
+
+func TestAProtectionWhoseLastWriteWasSavedUnseenIsFinished(t *testing.T) {
+	u, _ := newShop(t)
+	args := protectShop(u, "--no-manager")
+	u.LeavePending(args...)
+	u.Want(exit.Refused, "add", "shop", "@ TXT hello") // This settles the transfer.
+	for range 2 {
+		wantSaid(t, u.Want(exit.OK, args...), "now needs two of three keys", "two different places")
+	}
+	u.WantVersion(u.Cluster.Client(), 2)
+}
+
+func TestAFullNameAndOneWithALapsedServerAreProtected(t *testing.T) {
+	var lines []string
+	for i := range zone.MaxEntries - 1 {
+		lines = append(lines, fmt.Sprintf("h%d A 192.0.2.1", i))
+	}
+	u, v := newShop(t, lines...)
+	u.Want(exit.OK, "claim", "host", "ns A 192.0.2.53")
+	u.Want(exit.OK, "add", "shop", "old NS ns.host.ark.")
+	u.Want(exit.OK, "release", "host", "--yes")
+	u.Want(exit.OK, "claim", "host", "ns A 192.0.2.66", "--from", "2")
+	u.Want(exit.OK, protectShop(u)...)
+	v.wantRecords(lines...)
+}
