@@ -2,6 +2,7 @@ package dns
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"slices"
 	"sync"
 
@@ -16,8 +17,8 @@ const targetsAtOnce = 16
 
 // targets holds a query's lookups of the other .ark names in which name servers lie.
 type targets struct {
-	wanted  []string // to be looked up next
-	tenures map[string]record.Tenure
+	wanted  []string                 // to be looked up next
+	tenures map[string]record.Tenure // by cacheKey
 }
 
 // lapsedServers returns the name servers that bear on q's answer, and whose own names have since been released. If it
@@ -32,12 +33,12 @@ func (q *query) lapsedServers(records zone.Records) (lapsed []string, known bool
 	if q.included != nil {
 		manager = q.manager.record
 	}
-	t := &q.targets
+	t, referrer := &q.targets, q.referrer()
 	ties := slices.DeleteFunc(zonetext.Ties(q.holding.record, manager), func(tie zonetext.Tie) bool {
 		return !slices.Contains(hosts, tie.Host)
 	})
 	lapsed, _ = zone.Lapsed(ties, func(target string) (record.Tenure, error) { // It has no error of its own.
-		tenure, known := t.tenures[target]
+		tenure, known := t.tenures[cacheKey(target, referrer)]
 		if !known && len(t.wanted) < targetsAtOnce {
 			t.wanted = append(t.wanted, target)
 		}
@@ -55,26 +56,34 @@ func (s *server) holdTargets(q *query) bool {
 	} else if t.tenures == nil {
 		t.tenures = map[string]record.Tenure{}
 	}
-	entries := map[string]*cached{}
-	for _, name := range t.wanted {
+	referrer := q.referrer()
+	unknown := slices.DeleteFunc(t.wanted, func(name string) bool {
 		var h holding
-		if entry, known := s.holdKnown(q, name, &h); known {
-			t.tenures[name] = h.record.HeldUnder()
-		} else {
-			entries[name] = entry
+		known := s.holdKnown(q, name, referrer, &h)
+		if known {
+			t.tenures[cacheKey(name, referrer)] = h.record.HeldUnder()
 		}
-	}
-	if t.wanted = nil; len(entries) == 0 {
+		return known
+	})
+	switch t.wanted = nil; {
+	case len(unknown) == 0:
 		return true
+	case q.holding.isCached:
+		s.lookUp(q, q.holding.name, record.Digest{}, &q.holding)
+		return false
+	case q.included != nil && q.manager.isCached:
+		s.lookUp(q, q.manager.name, q.manager.referrer, &q.manager)
+		return false
 	}
-	s.charge(q, len(entries))
+	s.charge(q, len(unknown))
 	var mu sync.Mutex
-	left, deadline := len(entries), q.arrived.Add(s.Timeout)
-	for name, entry := range entries {
+	left, deadline := len(unknown), q.arrived.Add(s.Timeout)
+	for _, name := range unknown {
+		entry := s.newEntry()
 		s.Client.LookupAsync(name, deadline, func(result *client.Result, err error) {
-			h, err := s.learn(name, entry, result, err)
+			h, err := s.learn(name, referrer, entry, result, err)
 			mu.Lock()
-			t.tenures[name], q.err = h.record.HeldUnder(), cmp.Or(q.err, err)
+			t.tenures[cacheKey(name, referrer)], q.err = h.record.HeldUnder(), cmp.Or(q.err, err)
 			left--
 			isLast := left == 0
 			if mu.Unlock(); isLast {
@@ -83,4 +92,14 @@ func (s *server) holdTargets(q *query) bool {
 		})
 	}
 	return false
+}
+
+// referrer returns a digest of the one or two records whose name servers q has to judge.
+func (q *query) referrer() record.Digest {
+	own := q.holding.record.Digest()
+	if q.included == nil {
+		return own
+	}
+	managers := q.manager.record.Digest()
+	return sha256.Sum256(append(own[:], managers[:]...))
 }
