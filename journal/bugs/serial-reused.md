@@ -19,3 +19,4 @@ For that case, each edition has a random tag in a TXT record at the apex, and ea
 A server that ignores the deletion of a record which it lacks would not notice at all.
 
 **Since then** the serial comes from the ledger, and the clock plays no part: see [zone-serials.md](../zone-serials.md).
+So what was left is gone: a lost disk and a wrong clock change no serial.

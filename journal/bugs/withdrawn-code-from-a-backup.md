@@ -12,6 +12,6 @@ To have a lock withdraw the code would have been simpler, but a code that is set
 That fix made the version only if the store knew of a code. A gateway that had lost its disk, or ran from an older backup, knew of none, so it withdrew nothing, and the newer backup then published the code.
 So any update with an `authInfo` makes a version. A write that a backup had left unfinished also drops its unpublished code if it finds its version taken by the same change, which may be that withdrawal. That last case has no test.
 
-**What is left.** Name servers that are changed during a `clientHold` are only in the store too, so a restore brings the earlier ones back. `info` shows them before the hold is lifted.
+**Name servers that are changed during a `clientHold`** were only in the store too. They are now in the record's note, which `TestABackupBringsBackNoOldLocksOrHeldServers` shows.
 
 **The tests.** `TestABackupDoesNotBringBackACodeThatWasChangedDuringALock` and `TestACodeStaysWithdrawnByAGatewayThatNeverKnewIt`.
