@@ -72,7 +72,7 @@ func (a *App) removeRecords(_ context.Context, from *record.Record, patterns []s
 	name, data := from.Name, from.Data
 	for _, pattern := range patterns {
 		// A variable that is not set leaves only a space inside the quotes, and the rest would match more than was meant.
-		if strings.Trim(pattern, " \t") != pattern {
+		if strings.TrimSpace(pattern) != strings.TrimRight(pattern, "\r\n") {
 			return nil, fmt.Errorf("%q begins or ends with a space, as when a script has not set a variable", pattern)
 		}
 		if words := strings.Fields(pattern); len(words) > 2 && compose.BeginsWithHost(words[1:]) {

@@ -71,6 +71,11 @@ func TestAJobWhoseEditorHasBeenRewrittenIsNotToldSaved(t *testing.T) {
 	writeText(u.File("change.sed"), "s/192/198/")
 	wantSaid(t, u.Want(exit.Lost, "edit", "shop", "--job", "deploy"), "another change")
 	u.WantVersion(u.Cluster.Client(), 2)
+
+	u.LeavePending("edit", "shop", "--job", "killed")
+	writeText(u.File("change.sed"), "s/192/203/")
+	wantSaid(t, u.Want(exit.Lost, "edit", "shop", "--job", "killed"), "another change")
+	u.WantVersion(u.Cluster.Client(), 3)
 }
 
 func TestARequestThatMayHaveRunElsewhereDoesNotSayThatNothingHasChanged(t *testing.T) {
@@ -110,7 +115,7 @@ func TestAnEmptyArgumentIsNotTakenForAnAbsentOne(t *testing.T) {
 	u := clitest.NewUser(t)
 	u.Want(exit.OK, "claim", "shop", `@ TXT "v=spf1 -all"`, `@ TXT "token=1"`, "www A 192.0.2.1")
 	for _, command := range []string{
-		"remove|shop|@|TXT|", "remove|shop|@|TXT| ", "remove|shop|www|", "remove|shop|@ TXT ", "remove|shop|www ",
+		"remove|shop|@|TXT|", "remove|shop|@|TXT| ", "remove|shop|www|", "remove|shop|@ TXT ", "remove|shop|www \r",
 		"add|shop|ftp A 192.0.2.2|--propose|", "set|shop|--file||; text", "set|shop|; text|", "set|shop|; text|--key|",
 		"transfer|shop|--yes|--to|" + u.File("owner.pub") + "|--to|", "claim|other|--owner|", "lookup|shop|--out=",
 	} {

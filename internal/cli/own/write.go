@@ -231,7 +231,8 @@ func (w *writer) carryOut(ch change, keys []record.Signer) (err error) {
 	if w.noteAttempt(ch, keys, result, err); err != nil {
 		return err
 	}
-	if result.Earlier && ch.showsData && !w.Attended() {
+	isEarlierRuns := result.Status == owner.Saved && (result.Earlier || result.Old && request.Shared)
+	if isEarlierRuns && ch.showsData && !w.Attended() {
 		if err := w.checkSameEdit(ch, result.Certified.Record); err != nil {
 			return err
 		}
