@@ -386,7 +386,7 @@ test('the lookup after a claim outlasts a registry that is busy for a while', as
   assert.equal((await claim()).record.digest, mine.digest);
 });
 
-for (const [who, shown, expected] of [['the gateway, for every seat,', 0, UnknownError], ['as many seats as can lie', 4, UnknownError], ['one more seat than can lie', 5, RefusedError]]) {
+for (const [who, shown, expected] of [['the gateway, for every seat,', 0, UnknownError], ['as many seats as can lie', 4, UnknownError], ['one more seat’s mirror than can lie', 5, UnknownError], ['every seat’s mirror', 13, UnknownError]]) {
   test(`a record that is called bad by ${who} ends in ${expected.name}`, async (t) => {
     const { claim } = simulate(t, () => refusal(422), { shown });
     assert.ok((await claim()) instanceof expected);
@@ -617,6 +617,25 @@ test('a claim takes a released name with one envelope, and reads nothing', async
   const { claim, calls, signed } = simulateDated(t, (_, [own]) => proof(placed(own, dated(release, 9))));
   assert.equal((await claim()).record.version, 3);
   assert.deepEqual([calls.map(({ path }) => path), signed[0].since], [['claims'], 10]);
+});
+
+test('a gateway’s right guess at a released name looks like a wrong one', async (t) => {
+  const other = await sign('other.ark', release.owner, await sign('other.ark', me));
+  const seen = [];
+  for (const guess of [release, other]) {
+    const { claim } = simulateDated(t, () => proof(dated(guess, 9)));
+    const [serve, requests] = [globalThis.fetch, []];
+    t.mock.method(Math, 'random', () => 0);
+    t.mock.method(globalThis, 'fetch', (url, options) => {
+      const [, path, name] = url.match(/v1.(\w+).?([\w.]*)/);
+      if (path === 'claims' || [release.name, other.name].includes(name)) requests.push(path === 'claims' ? 'envelope' : name.replace(guess.name, 'the guess'));
+      return serve(url, options);
+    });
+    assert.ok((await claim()) instanceof UnknownError);
+    seen.push(requests);
+    t.mock.timers.reset();
+  }
+  assert.deepEqual(seen[0], seen[1]);
 });
 
 test('a new claim follows a release that is later than its checkpoint, and one with a request does not', async (t) => {

@@ -43,7 +43,7 @@ type Server struct {
 	Shard  *Shard
 	Seat   int    // NoSeat for a mirror
 	Addr   string // a mirror's; a seat's are in the roster
-	Direct bool   // it goes past a seat's relays to its operator, and carries no writes
+	Direct bool   // it goes past a seat's relays to its operator, and carries a write only to hear that one's own verdict
 	Spare  bool   // a mirror of the genesis file, when the caller has named others
 	// Handicap is a little time, drawn at random, by which the server is dialled late and counted as farther than it is.
 	Handicap time.Duration
@@ -60,6 +60,7 @@ type Server struct {
 	calls     map[uint64]chan wire.Message
 	parked    parking
 	stripes   stripes
+	relayed   int     // how many of its connections have been to relays
 	bypass    *Server // to the operator of a seat that has relays; nil until it is needed
 
 	// mu guards these too.
@@ -91,6 +92,7 @@ func (s *Server) Attach(conn transport.Conn, roundTrip time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.conn, s.dialErr, s.roundTrip, s.ticks, s.idleTicks, s.pingID = conn, nil, roundTrip, 0, 0, 0
+	s.countRelay(conn)
 	s.unheard.Store(false)
 	s.abridger.Store(nil)
 	if asked := s.beginComparison(); !asked && conn != nil {
@@ -318,8 +320,8 @@ func (s *Server) receive(m wire.Message) (err error) {
 		}
 	case *wire.Refusal:
 		defer s.LeaveRelayFor(m.Reason)
-		if !m.Record.IsZero() && s.TakesWrites() {
-			s.Shard.Writes.Refused(s.Seat, m)
+		if !m.Record.IsZero() && s.Seat != NoSeat {
+			s.Shard.Writes.Refused(s, m)
 			break
 		}
 		called := s.reply(m.ID, m)

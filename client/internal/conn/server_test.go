@@ -55,3 +55,5 @@ func TestASilentServerIsNoticedAfterTheClockIsSetBack(t *testing.T) {
 		t.Errorf("after an hour's suspension, it has been quiet for %v", quiet)
 	}
 }
+
+func (*recorder) Remote() transport.Remote { return transport.Remote{} }

@@ -50,7 +50,7 @@ type Writes interface {
 	// Superfluous reports whether a message that begins with head is to be dropped unread.
 	Superfluous(s *Server, head []byte) bool
 	Outcome(*Server, *wire.Outcome) error
-	Refused(seat int, m *wire.Refusal)
+	Refused(*Server, *wire.Refusal)
 	Full(seat int, m *wire.Refusal, until time.Time)
 	Lost(seat int)
 	DropHearsay(reseated roster.Set)

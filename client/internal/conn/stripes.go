@@ -74,7 +74,8 @@ func (s *Server) AttachStripe(conn, beside transport.Conn, dialErr error) bool {
 	defer s.mu.Unlock()
 	st := &s.stripes
 	st.opening = max(st.opening-1, 0)
-	if dialErr != nil || s.conn != beside {
+	// A relay's word must not pass for that of the operator whose connection it is beside.
+	if dialErr != nil || s.conn != beside || s.isRelay(conn) && !s.isRelay(beside) {
 		st.drop(conn)
 		return false
 	}

@@ -348,3 +348,5 @@ func TestABannedOperatorDoesNotKeepAnotherFromBeingDialled(t *testing.T) {
 		t.Errorf("two of four are enough: %v, and with one of them banned: %v", before, after)
 	}
 }
+
+func (*sink) Remote() transport.Remote { return transport.Remote{} }

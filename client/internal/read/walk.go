@@ -39,7 +39,10 @@ const (
 	awaitEvery = 2 * time.Millisecond
 )
 
-var ErrOtherRecord = errors.New("that version has another digest")
+var (
+	ErrOtherRecord = errors.New("that version has another digest")
+	errHearsay     = errors.New("a server that is no operator shows another record")
+)
 
 // A Walk reads something page by page, such as one name's history.
 type Walk struct {
@@ -96,7 +99,16 @@ type pageReply[T any] struct {
 // Page is Versions, from the ledger alone.
 func (rd *Reader) Page(ctx context.Context, w *Walk, from record.Slot, digest record.Digest) ([]*record.Record, error) {
 	older := func(ctx context.Context, s *conn.Server) ([]*record.Record, error) {
-		return olderAt(ctx, s, from, digest)
+		isOperator := s.OnlyOperator()
+		page, err := olderAt(ctx, s, from, digest)
+		if err == ErrOtherRecord && !isOperator() && s.Itself() != s { // A relay's denial is not its operator's.
+			isOperator = s.Itself().OnlyOperator()
+			page, err = olderAt(ctx, s.Itself(), from, digest)
+		}
+		if err == ErrOtherRecord && !isOperator() {
+			err = errHearsay
+		}
+		return page, err
 	}
 	f := &fetch[*record.Record]{walk: w, reads: rd.readsOf(from.Name), request: older, isWhole: isWholePage, atOnce: limits.Racers}
 	return f.run(ctx)
@@ -288,11 +300,11 @@ func (f *fetch[T]) take(reply pageReply[T]) {
 	if len(reply.page) > len(f.longest) {
 		f.longest, f.source = reply.page, reply.from
 	}
-	if reply.err == ErrOtherRecord {
+	if reply.err == ErrOtherRecord || reply.err == errHearsay {
 		f.deniers = append(f.deniers, reply.from)
-		if seat := reply.from.Seat; seat != conn.NoSeat {
-			f.denyingSeats = f.denyingSeats.With(seat)
-		}
+	}
+	if reply.err == ErrOtherRecord {
+		f.denyingSeats = f.denyingSeats.With(reply.from.Seat)
 	}
 }
 

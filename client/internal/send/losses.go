@@ -80,18 +80,18 @@ func (ws *writes) followLosses(w *write) {
 	}
 }
 
-// proveLoss gives a verified outcome to the watch whose envelope its proof is for.
-func (ws *writes) proveLoss(m *wire.Outcome) {
+// proveLoss gives a verified outcome to the watch whose envelope its proof is for, and returns that envelope's write.
+func (ws *writes) proveLoss(m *wire.Outcome) *write {
 	if m.Loss == nil {
-		return
+		return nil
 	}
 	ws.mu.Lock()
 	ws.sender.watching.Lock()
-	isIdle := func(watch *LossWatch) bool { return watch.write == nil || watch.newest != nil }
+	isIdle := func(watch *LossWatch) bool { return watch.write == nil || watch.newest != nil && watch.write.ended }
 	watches := slices.DeleteFunc(slices.Clone(ws.lossWatches[m.Slot]), isIdle)
-	envelopes := make([]seal.Envelope, len(watches))
+	claims, envelopes := make([]*write, len(watches)), make([]seal.Envelope, len(watches))
 	for i, watch := range watches {
-		envelopes[i] = watch.write.envelope
+		claims[i], envelopes[i] = watch.write, watch.write.envelope
 	}
 	ws.sender.watching.Unlock()
 	ws.mu.Unlock()
@@ -100,12 +100,21 @@ func (ws *writes) proveLoss(m *wire.Outcome) {
 	isFor := func(e seal.Envelope) bool { return ws.Verifier.Loss(m.Loss, e.Identity(), m.Certified.Record) == nil }
 	at := slices.IndexFunc(envelopes, isFor)
 	if at < 0 {
-		return
+		return nil
 	}
+	ws.showNewest(claims[at], m.Certified, under)
+	return claims[at]
+}
+
+// showNewest gives the watches of a write a record that has been its name's newest since the write began.
+func (ws *writes) showNewest(w *write, newest *cert.Certified, under *roster.Roster) {
 	ws.sender.watching.Lock()
 	defer ws.sender.watching.Unlock()
-	if watch := watches[at]; watch.newest == nil {
-		if watch.newest, watch.under = m.Certified, under; watch.stop != nil {
+	for _, watch := range ws.lossWatches[w.record.Slot()] {
+		if watch.write != w || watch.newest != nil {
+			continue
+		}
+		if watch.newest, watch.under = newest, under; watch.stop != nil {
 			watch.stop()
 		}
 	}
