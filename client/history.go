@@ -66,7 +66,7 @@ func (c *Client) VersionDates(ctx context.Context, from record.Slot, count int) 
 }
 
 // ProveAt returns a proof of what a name was at some past time, by the dates that Dates gives. Anyone can check it with
-// cert.Verifier.Dated. It is refused if the version that held then has no date. This shows the name's hash.
+// cert.Verifier.Dated. It is refused if the version that held then, or the next, has no date. This shows the name's hash.
 func (c *Client) ProveAt(ctx context.Context, name string, at time.Time) (*cert.Dated, error) {
 	canonical, err := record.Readable(name)
 	if err == nil && canonical == record.RosterName {
@@ -93,6 +93,14 @@ type Cursor string
 
 // CaughtUp reports whether the Cursor was the end of the ledger when it was returned, which is how to tell when to pause.
 func (cur Cursor) CaughtUp() bool { return read.Cursor(cur).CaughtUp() }
+
+// Earlier returns a Cursor that misses nothing which comes after either of two.
+func (cur Cursor) Earlier(other Cursor) Cursor {
+	return Cursor(read.Cursor(cur).Earlier(read.Cursor(other)))
+}
+
+// AwaitCheckpoints is AwaitCheckpoint for all the shards at once.
+func (c *Client) AwaitCheckpoints(ctx context.Context) error { return c.reader.AwaitCheckpoints(ctx) }
 
 // CursorNow returns the end of the ledger. Every write that is made after the call comes after it, and so may an update that was saved in
 // the last few seconds. To follow some names, take it first, and then look them up.

@@ -45,7 +45,8 @@ type Scan struct {
 
 // ScanNames is NamesOf for a caller that must miss no name, such as one that is about to destroy a key. It reads all
 // the changes since the Scan's last call, at about 250 bytes for each write in the registry, so no server can leave a
-// name out. It takes at least two seconds, which a transfer that has just been saved needs to reach the ledger.
+// name out. It waits for a new checkpoint of every shard, which takes up to five seconds, and fails if none comes: a
+// transfer that has been saved may be missing from the ledger until then.
 //
 // Each request may take as long as patience. After each, step is told how many records it brought, and may
 // store the Scan.

@@ -12,9 +12,6 @@ import (
 	"github.com/ark-registry/ark/record"
 )
 
-// filingTime is about how long a saved update takes to reach the ledger. The feed itself waits for a claim.
-const filingTime = 2 * time.Second
-
 // Scan is documented in package client.
 type Scan struct {
 	Keys     []record.PublicKey `json:"keys"`
@@ -35,14 +32,18 @@ func (fd *Finder) ScanNames(
 	for _, key := range s.Keys {
 		judges = append(judges, fd.newJudge(key))
 	}
-	filed := time.Now().Add(filingTime)
-	for isLast := false; !isLast; {
-		isLast = time.Now().After(filed)
+	// The ledger may lack a saved update for as long as the log stands still. So the last part is read only once every
+	// shard has made a new checkpoint. The wait for those runs beside the rest of the scan.
+	waiting, stop := context.WithTimeout(ctx, patience)
+	defer stop()
+	filed := make(chan error, 1)
+	go func() { filed <- fd.reader.AwaitCheckpoints(waiting) }()
+	for isFiled, isLast := false, false; !isLast; {
 		request, cancel := context.WithTimeout(ctx, patience)
 		records, next, err := fd.reader.Changes(request, read.Cursor(s.Cursor))
 		cancel()
 		if errors.Is(err, fault.ErrCursorLost) && s.Cursor != "" { // A rescue has given pages up.
-			s.Cursor, isLast = "", false
+			s.Cursor = ""
 			continue
 		} else if err != nil {
 			return nil, err
@@ -53,10 +54,13 @@ func (fd *Finder) ScanNames(
 		for _, r := range records {
 			s.take(r, judges)
 		}
-		s.Cursor, isLast = string(next), isLast && next.CaughtUp()
+		s.Cursor, isLast = string(next), isFiled && next.CaughtUp()
 		step(len(records))
-		if next.CaughtUp() {
-			_ = fd.reader.Shards[0].Sleep(ctx, time.Until(filed)) // The next request fails in the same way.
+		if next.CaughtUp() && !isFiled {
+			if err := <-filed; err != nil {
+				return nil, err
+			}
+			isFiled = true
 		}
 	}
 	return s.prove(ctx, fd.reader, judges, patience)

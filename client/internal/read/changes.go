@@ -44,6 +44,10 @@ func (ps *places) Code(c *codec.Codec) {
 	})
 }
 
+func (ps *places) cursor() Cursor {
+	return Cursor(base64.RawURLEncoding.EncodeToString(codec.Append(nil, ps)))
+}
+
 func (cur Cursor) decode(into *places) error {
 	raw, err := base64.RawURLEncoding.DecodeString(string(cur))
 	if err != nil {
@@ -59,14 +63,27 @@ func (cur Cursor) CaughtUp() bool {
 	return cur.decode(&ps) == nil && !slices.ContainsFunc(ps.shards, func(p place) bool { return p.behind })
 }
 
+// Earlier returns a Cursor that misses nothing which comes after either of two.
+func (cur Cursor) Earlier(other Cursor) Cursor {
+	var a, b places
+	if cur.decode(&a) != nil || other.decode(&b) != nil || a.registry != b.registry || len(a.shards) != len(b.shards) {
+		return ""
+	}
+	for i, p := range b.shards {
+		if p.pages < a.shards[i].pages {
+			a.shards[i] = p
+		}
+	}
+	return a.cursor()
+}
+
 // CursorNow returns the end of the ledger.
 func (rd *Reader) CursorNow(ctx context.Context) (Cursor, error) {
 	_, now, err := rd.advance(ctx, "", func(r *reads, ctx context.Context, _ place) (step, error) {
-		horizon, err := r.horizon(ctx)
+		k, err := r.newestCheckpoint(ctx)
 		if err != nil {
 			return step{}, err
 		}
-		k := horizon.answer.Checkpoint
 		return step{to: place{pages: k.Pages, root: k.LogRoot, roster: trust.RosterOf(rd.Verifier, k)}}, nil
 	})
 	if err != nil {
@@ -126,15 +143,14 @@ func (rd *Reader) advance(ctx context.Context, from Cursor, take func(*reads, co
 			records = append(records, detached(r))
 		}
 	}
-	return records, Cursor(base64.RawURLEncoding.EncodeToString(codec.Append(nil, &ps))), nil
+	return records, ps.cursor(), nil
 }
 
 func (r *reads) changes(ctx context.Context, from place) (step, error) {
-	horizon, err := r.horizon(ctx)
+	k, err := r.newestCheckpoint(ctx)
 	if err != nil {
 		return step{}, err
 	}
-	k := horizon.answer.Checkpoint
 	under, lost := trust.RosterOf(r.Verifier, k), &fault.RefusedError{Reason: fmt.Errorf("%w: shard %d has other pages", fault.ErrCursorLost, r.Number)}
 	switch {
 	// A checkpoint with fewer pages than the cursor is normal under the same roster: the cursor's server may have been

@@ -30,25 +30,61 @@ func (rd *Reader) ProveAt(ctx context.Context, name string, at time.Time) (*cert
 		if c.checkpoint.Time <= d.At {
 			return nil, &fault.RefusedError{Reason: errors.New("the ledger has not reached that time yet")}
 		}
-		undated := uint64(0) // the version of d.Held, if its page has no date
-		for later := c.filed + 1; d.Version+1 < later; {
-			version := (d.Version + later) / 2
+		pages := map[uint64]*cert.Page{}
+		d.Version, err = versionAt(d.At, c.filed, func(version uint64) (stamp uint64, err error) {
 			page, stamp, err := c.datedPage(ctx, version)
-			if err != nil {
-				return nil, err
-			} else if stamp > d.At {
-				later, d.Next = version, page
-			} else if d.Version, d.Held = version, page; stamp == 0 {
-				undated = version
+			if stamp > 0 {
+				pages[version] = page
 			}
+			return stamp, err
+		})
+		if err != nil {
+			return nil, err
 		}
-		if undated > 0 && undated == d.Version {
-			return nil, &fault.RefusedError{Reason: fmt.Errorf("version %d has no date, since it was imported, carried over by a rescue, "+
-				"or certified before the registry kept time", undated)}
-		}
+		d.Held, d.Next = pages[d.Version], pages[d.Version+1]
 		_, err = rd.Verifier.Dated(d)
 		return d, err
 	})
+}
+
+// versionAt returns which of a name's versions held at a time, or 0 for none. It has then asked for the stamps of that
+// version and the next.
+//
+// Any version may lack a date, and such a one does not say on which side of the time it lies. So the search tries
+// another. It fails only if the time falls next to a version that has none.
+func versionAt(at, versions uint64, stampOf func(version uint64) (uint64, error)) (held uint64, _ error) {
+	undated := map[uint64]bool{}
+	for later := versions + 1; held+1 < later; {
+		version := untried(held, later, undated)
+		if version == held {
+			return 0, &fault.RefusedError{Reason: fmt.Errorf("version %d has no date, since it was imported, carried over by a rescue, "+
+				"or certified while the registry kept no time", later-1)}
+		}
+		switch stamp, err := stampOf(version); {
+		case err != nil:
+			return 0, err
+		case stamp == 0:
+			undated[version] = true
+		case stamp > at:
+			later = version
+		default:
+			held = version
+		}
+	}
+	return held, nil
+}
+
+// untried returns a version between two others that may have a date, or else the first of the two. After the middle one
+// it tries later and later ones, since an import leaves a long run without dates at the start.
+func untried(after, before uint64, undated map[uint64]bool) uint64 {
+	version := (after + before) / 2
+	for undated[version] && version+1 < before {
+		version = (version + before) / 2
+	}
+	for undated[version] && version > after {
+		version--
+	}
+	return version
 }
 
 // datedPage returns the ledger's page that holds a version, and that page's time or 0. The checkpoint must have the
@@ -84,11 +120,7 @@ func (rd *Reader) NewestCheckpoint(ctx context.Context, shard int) (*cert.Certif
 		return nil, &fault.RefusedError{Reason: fmt.Errorf("the registry has no shard %d", shard)}
 	}
 	return conn.UnderOneRoster(ctx, rd.Pool, func(ctx context.Context) (*cert.CertifiedCheckpoint, error) {
-		horizon, err := rd.reads[shard].horizon(ctx)
-		if err != nil {
-			return nil, err
-		}
-		return horizon.answer.Checkpoint, nil
+		return rd.reads[shard].newestCheckpoint(ctx)
 	})
 }
 

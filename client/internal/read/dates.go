@@ -179,7 +179,11 @@ func (c calendar) prove(ctx context.Context, newest uint64, count int) ([]datedR
 }
 
 func (c calendar) fetchPage(ctx context.Context, s *conn.Server, page uint64) (*wire.Pages, error) {
-	return conn.Exchange[*wire.Pages](ctx, s, func(id uint64) wire.Message {
+	reply, err := conn.Exchange[*wire.Pages](ctx, s, func(id uint64) wire.Message {
 		return &wire.GetPages{ID: id, First: page, Count: 1, Size: c.checkpoint.Pages}
 	})
+	if err == nil && len(reply.Pages) != 1 { // More pages would verify too, but by a proof of another shape.
+		return nil, fmt.Errorf("%w: %d pages in place of one", cert.ErrInvalid, len(reply.Pages))
+	}
+	return reply, err
 }

@@ -80,7 +80,9 @@ func (rd *Reader) Horizon(ctx context.Context, shard int, nonce [16]byte) (*cert
 // Subtrees implements forwarding.Forwarder.
 func (rd *Reader) Subtrees(ctx context.Context, shard int, asked []crowd.Branch, floor uint64) (*cert.CertifiedCheckpoint, []crowd.Subtree, error) {
 	floor = min(max(floor, rd.reads[shard].lately()), codec.MaxUint64) // No message can hold more, and trying to send one would close the connection.
-	ps, err := fetchWhole(ctx, rd.reads[shard], stalledAfter, func(ctx context.Context, s *conn.Server) (parts, error) { return subtreesAt(ctx, s, asked, floor) })
+	ps, err := fetchWhole(ctx, rd.reads[shard], stalledAfter, func(ctx context.Context, s *conn.Server) (parts, error) {
+		return subtreesAt(ctx, s, s.Shard.Verifier, asked, floor)
+	})
 	if err != nil {
 		return nil, nil, err
 	}

@@ -72,12 +72,12 @@ func (r *reads) glance(ctx context.Context, hash record.NameHash) (*sight, error
 	// The branch is fetched from the same server that said how large the tree is. Otherwise a liar could understate the
 	// size, and the Client would ask an honest server for the whole tree.
 	fetch := func(ctx context.Context, server *conn.Server) (*sight, error) {
-		sized, err := subtreesAt(ctx, server, nil, r.lately())
+		sized, err := subtreesAt(ctx, server, r.Verifier, nil, r.lately())
 		if err != nil {
 			return nil, err
 		}
 		s := &sight{depth: crowd.Depth(sized[0].checkpoint.Names)}
-		s.parts, err = branchesAt(ctx, server, []crowd.Branch{crowd.BranchOf(hash, s.depth)}, sized[0].checkpoint.Number)
+		s.parts, err = branchesAt(ctx, server, r.Verifier, []crowd.Branch{crowd.BranchOf(hash, s.depth)}, sized[0].checkpoint.Number)
 		return s, err
 	}
 	isYoung := func(s *sight) bool { return time.Since(s.at) < sightLife }

@@ -47,10 +47,14 @@ func outgoingVerifier(sh *conn.Shard) *cert.Verifier {
 	return before
 }
 
-// add counts an answer that would verify but for a retired key.
+// admits reports whether an answer is a seat's, and would verify but for a retired key.
+func (o *outgoing) admits(from *conn.Server, r *Result) bool {
+	return r != nil && from.Seat != conn.NoSeat && o.verifier() != nil && r.authentic(o.verifier()) == nil
+}
+
+// add counts an operator's own answer, if it is one that admits allows.
 func (o *outgoing) add(from *conn.Server, r *Result) {
-	v := o.verifier()
-	if r == nil || v == nil || from.Seat == conn.NoSeat || r.authentic(v) != nil {
+	if !o.admits(from, r) {
 		return
 	}
 	var digest record.Digest
@@ -59,7 +63,7 @@ func (o *outgoing) add(from *conn.Server, r *Result) {
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.shownBy[digest] = o.shownBy[digest].With(from.Seat); o.shownBy[digest].Len() >= v.Size().OneHonest() {
+	if o.shownBy[digest] = o.shownBy[digest].With(from.Seat); o.shownBy[digest].Len() >= o.verifier().Size().OneHonest() {
 		o.agreed = append(o.agreed, r)
 	}
 }

@@ -89,20 +89,6 @@ func (s *sight) absence(name string) *Result {
 	return &Result{Name: name, ask: ask, answer: &cert.Answer{Checkpoint: p.checkpoint}, item: item}
 }
 
-// LookupStalePrivately is LookupStale, but sends a name's hash only if some checkpoint has the name.
-func (rd *Reader) LookupStalePrivately(ctx context.Context, typed string) (*Result, error) {
-	name, err := record.Readable(typed)
-	hash := record.HashName(name)
-	if r := rd.readsOf(hash); err == nil && name != record.RosterName && !r.sights.isClaimed(hash) {
-		if s, err := r.glance(ctx, hash); err != nil {
-			return nil, err
-		} else if !s.has(hash) {
-			return s.absence(name), nil
-		}
-	}
-	return rd.LookupStale(ctx, typed)
-}
-
 // Available reports for each name whether it can be claimed, or why that is not known.
 func (rd *Reader) Available(ctx context.Context, names []string) (free []bool, errs []error) {
 	records, errs := rd.LookupAllPrivately(ctx, names, 0)
@@ -279,14 +265,16 @@ func (ps parts) of(hash record.NameHash) *part {
 // name, by holding some back.
 func (r *reads) branches(ctx context.Context, branches []crowd.Branch, floor uint64) (parts, error) {
 	return fetchWhole(ctx, r, time.Duration(max(1, len(branches)))*stalledAfter, func(ctx context.Context, s *conn.Server) (parts, error) {
-		return branchesAt(ctx, s, branches, floor)
+		return branchesAt(ctx, s, r.Verifier, branches, floor)
 	})
 }
 
-func branchesAt(ctx context.Context, s *conn.Server, open []crowd.Branch, floor uint64) (all parts, _ error) {
+func branchesAt(
+	ctx context.Context, s *conn.Server, v *cert.Verifier, open []crowd.Branch, floor uint64,
+) (all parts, _ error) {
 	for len(open) > 0 {
 		asked := open[:min(len(open), wire.MaxBranches)]
-		some, err := subtreesAt(ctx, s, asked, floor)
+		some, err := subtreesAt(ctx, s, v, asked, floor)
 		if err != nil {
 			return nil, err
 		}
@@ -299,7 +287,9 @@ func branchesAt(ctx context.Context, s *conn.Server, open []crowd.Branch, floor 
 }
 
 // subtreesAt returns the first part of each of the first branches. If there is no branch, it returns one part with a checkpoint alone.
-func subtreesAt(ctx context.Context, s *conn.Server, asked []crowd.Branch, floor uint64) (ps parts, _ error) {
+func subtreesAt(
+	ctx context.Context, s *conn.Server, v *cert.Verifier, asked []crowd.Branch, floor uint64,
+) (ps parts, _ error) {
 	m, err := conn.Exchange[*wire.Leaves](ctx, s, func(id uint64) wire.Message { return &wire.GetLeaves{ID: id, From: floor, Branches: asked} })
 	if err != nil {
 		return nil, err
@@ -307,7 +297,7 @@ func subtreesAt(ctx context.Context, s *conn.Server, asked []crowd.Branch, floor
 	if m.Checkpoint.Number < floor {
 		return nil, errBehindHorizon
 	}
-	if err := s.Verify(ctx, func() error { return s.Shard.Verifier.Checkpoint(m.Checkpoint, s.Shard.Number) }); err != nil {
+	if err := s.Verify(ctx, func() error { return v.Checkpoint(m.Checkpoint, s.Shard.Number) }); err != nil {
 		return nil, err
 	}
 	if len(asked) == 0 {

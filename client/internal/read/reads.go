@@ -128,6 +128,7 @@ func (a *ask) isRace() bool { return a.purpose == raced || a.purpose == tried }
 // reads carries the lookups of one shard.
 type reads struct {
 	*conn.Shard
+	highest    highest
 	maxPending int
 	writing    atomic.Int64 // how many writes were under way at their last step
 	loop       pace.Loop

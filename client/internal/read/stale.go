@@ -25,19 +25,27 @@ func (rd *Reader) LookupStale(ctx context.Context, name string) (*Result, error)
 	if err != nil {
 		return nil, &fault.RefusedError{Reason: err}
 	}
-	return conn.UnderOneRoster(ctx, rd.Pool, func(ctx context.Context) (*Result, error) { return rd.lookupStale(ctx, name) })
+	return rd.lookupStale(ctx, name, peek)
 }
 
-func (rd *Reader) lookupStale(ctx context.Context, name string) (*Result, error) {
-	ask := &cert.Ask{Names: []record.NameHash{record.HashName(name)}}
-	sh := rd.ShardOf(ask.Names[0])
+// A peeker asks one server what it has of a name. With cert.ErrRetired it may return a Result for the outgoing roster.
+type peeker func(ctx context.Context, s *conn.Server, name string, old *outgoing) (*Result, error)
+
+func (rd *Reader) lookupStale(ctx context.Context, name string, peek peeker) (*Result, error) {
+	return conn.UnderOneRoster(ctx, rd.Pool, func(ctx context.Context) (*Result, error) {
+		return rd.newestPeeked(ctx, name, peek)
+	})
+}
+
+func (rd *Reader) newestPeeked(ctx context.Context, name string, peek peeker) (*Result, error) {
+	sh := rd.ShardOf(record.HashName(name))
 	servers := slices.DeleteFunc(slices.Clone(sh.Servers), func(s *conn.Server) bool { return s.Spare })
 	servers = append(servers, sh.BehindRelays()...) // Relays may be cut off from operators who are well, and need not say so.
 	var results []*Result
 	for began := time.Now(); ; {
 		var catchingUp bool
 		var err error
-		results, catchingUp, err = peekAll(ctx, sh, servers, name, ask)
+		results, catchingUp, err = peekAll(ctx, sh, servers, name, peek)
 		if len(results) > 0 {
 			break
 		}
@@ -58,8 +66,8 @@ func (r *Result) recent() bool { return time.Since(r.AsOf) < oldAfter }
 
 // peekAll asks every server once for its record of a name, and reports whether any is catching up. It does not stop at
 // the first answer, which may well be from a mirror that is cut off. Any liar can say that its answer is recent, so the
-// wait is cut short only when more seats have said so than can lie.
-func peekAll(ctx context.Context, sh *conn.Shard, servers []*conn.Server, name string, ask *cert.Ask) (_ []*Result, catchingUp bool, _ error) {
+// wait is cut short only when more operators have said so than can lie.
+func peekAll(ctx context.Context, sh *conn.Shard, servers []*conn.Server, name string, peek peeker) (_ []*Result, catchingUp bool, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var notReady, retired atomic.Bool
@@ -67,14 +75,17 @@ func peekAll(ctx context.Context, sh *conn.Shard, servers []*conn.Server, name s
 	var recent roster.Set
 	old := newOutgoing(sh)
 	results, err := conn.Poll(ctx, servers, 1, oldGrace, func(ctx context.Context, s *conn.Server) (*Result, error) {
-		result, err := peek(ctx, s, name, ask)
+		isOperator := s.OnlyOperator()
+		result, err := peek(ctx, s, name, old)
 		switch {
 		case err == wire.NotReady.Err():
 			notReady.Store(true)
 		case errors.Is(err, cert.ErrRetired):
 			retired.Store(true)
-			old.add(s, result)
-		case err == nil && result.recent() && s.Seat != conn.NoSeat:
+			if isOperator() {
+				old.add(s, result)
+			}
+		case err == nil && result.recent() && isOperator():
 			mu.Lock()
 			defer mu.Unlock()
 			if recent = recent.With(s.Seat); recent.Len() >= s.Shard.Verifier.Size().OneHonest() {
@@ -95,8 +106,13 @@ func peekAll(ctx context.Context, sh *conn.Shard, servers []*conn.Server, name s
 	return results, notReady.Load(), err
 }
 
-func peek(ctx context.Context, s *conn.Server, name string, ask *cert.Ask) (*Result, error) {
-	m, err := conn.Call[*wire.Answer](ctx, s, func(id uint64) wire.Message { return &wire.Peek{ID: id, Name: ask.Names[0]} })
+func peek(ctx context.Context, s *conn.Server, name string, _ *outgoing) (*Result, error) {
+	return peekAt(ctx, s, name, record.HashName(name))
+}
+
+func peekAt(ctx context.Context, s *conn.Server, name string, hash record.NameHash) (*Result, error) {
+	ask := &cert.Ask{Names: []record.NameHash{hash}}
+	m, err := conn.Call[*wire.Answer](ctx, s, func(id uint64) wire.Message { return &wire.Peek{ID: id, Name: hash} })
 	if err != nil {
 		return nil, err
 	}
