@@ -20,4 +20,4 @@ Such a pair convinces nobody else, and `ark verify` says so. The agreed time cou
 
 **A lookup** follows the hash links back to the home's newest certificate. That costs nothing unless two or more versions have been written elsewhere. It does not note a contradicting record as seen, so `ark watch` reports it too.
 
-**What is left.** `ark zone` keeps no such memory.
+`ark zone` got such a memory [later](bugs/zone-keeps-no-memory.md).

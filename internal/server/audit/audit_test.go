@@ -93,6 +93,8 @@ func (s *server) Send(m wire.Message) {
 	switch m := m.(type) {
 	case *wire.GetRosters:
 		s.replies <- &wire.Rosters{ID: m.ID}
+	case *wire.GetStatus:
+		s.replies <- &wire.Status{ID: m.ID, State: wire.Live}
 	case *wire.Follow:
 		s.replies <- &wire.Checkpoint{Certified: s.ledger.Checkpoint()}
 	case *wire.GetPages:
