@@ -34,6 +34,11 @@ type File struct {
 	Dated        []*Dated
 }
 
+// Len returns how many blocks the file has, of all kinds.
+func (f *File) Len() int {
+	return len(f.Changes) + len(f.Certificates) + len(f.Lookups) + len(f.Evidence) + len(f.Dated)
+}
+
 // MarshalText returns the file's text.
 func (f *File) MarshalText() ([]byte, error) {
 	var text bytes.Buffer

@@ -77,7 +77,8 @@ func nonceFor(challenge string) [16]byte {
 // checkChallenge fails unless there is nothing in found but lookups that answer the challenge.
 func checkChallenge(found cert.File, challenge string) error {
 	unanswered := slices.ContainsFunc(found.Lookups, func(l *cert.Lookup) bool { return l.Nonce != nonceFor(challenge) })
-	if unanswered || len(found.Lookups) == 0 || len(found.Certificates) > 0 {
+	allowed := cert.File{Changes: found.Changes, Lookups: found.Lookups}
+	if unanswered || len(found.Lookups) == 0 || found.Len() > allowed.Len() {
 		return exit.Errorf(exit.Invalid, "that is not a lookup made for this challenge, so it may be of any age")
 	}
 	return nil
@@ -111,7 +112,7 @@ func (a *App) readProofs(paths []string) (*cert.Verifier, cert.File, error) {
 	if err != nil {
 		return nil, found, err
 	}
-	if len(found.Certificates)+len(found.Lookups)+len(found.Evidence)+len(found.Dated) == 0 {
+	if found.Len() == len(found.Changes) {
 		return nil, found, exit.Errorf(exit.Invalid, "there is neither a certificate nor evidence in %s", strings.Join(paths, " or "))
 	}
 	a.Remember(v.Heard())
