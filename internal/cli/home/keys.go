@@ -46,6 +46,10 @@ func (h *Home) Keys(paths []string) (keys []record.Signer, err error) {
 				return nil, err
 			}
 			h.Opened[path] = key
+			// Commands that ask for no passphrase know an encrypted key only by its .pub file, which a copy often lacks.
+			if _, err := os.Stat(keyfile.PublicPath(path)); path == h.DefaultKey() && errors.Is(err, os.ErrNotExist) {
+				_ = keyfile.CreatePublic(path, key.Public()) // Those commands warn if it is still missing.
+			}
 		}
 		keys = append(keys, h.Opened[path])
 	}

@@ -2,6 +2,7 @@ package home
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -40,15 +41,30 @@ func (h *Home) NoteMine(v *cert.Verifier, name string, keys []record.PublicKey) 
 func (h *Home) NoteIfMine(v *cert.Verifier, r *record.Record) {
 	key := cmp.Or(h.whole, h).defaultPublic.Load()
 	if key == nil {
-		key = new(record.PublicKey) // It stays zero if there is none, so that the file is not sought again for each name.
-		if read, err := keyfile.Public(keyfile.PublicPath(h.DefaultKey())); err == nil {
-			*key = read
-		}
+		key = new(h.readDefaultPublic()) // It is zero if there is none, so that the files are not sought again for each name.
 		cmp.Or(h.whole, h).defaultPublic.Store(key)
 	}
 	if *key != (record.PublicKey{}) && slices.Contains(r.Owner.Keys, *key) {
 		h.NoteMine(v, r.Name, []record.PublicKey{*key})
 	}
+}
+
+// readDefaultPublic returns the public half of the default key, or zero. People often copy only the private file, so
+// the .pub file is read only if that one is missing or encrypted.
+func (h *Home) readDefaultPublic() record.PublicKey {
+	key, err := keyfile.Public(h.DefaultKey())
+	if err == nil {
+		return key
+	}
+	path := keyfile.PublicPath(h.DefaultKey())
+	if key, unread := keyfile.Public(path); unread == nil {
+		return key
+	}
+	if errors.Is(err, keyfile.ErrEncrypted) {
+		h.Notef("warning: your key is encrypted, so this cannot tell which names are yours, for \"ark list\" and "+
+			"\"ark watch\". Run \"ark pubkey\" once, which writes %s.", path)
+	}
+	return record.PublicKey{}
 }
 
 // KeysFor returns the keys that have been used here for any of some names, once each. To parse a key is to check a point of the curve,

@@ -68,7 +68,12 @@ func GenerateEncrypted(path string, choose Prompt) (record.PrivateKey, error) {
 	if err := files.Create(path, text, 0o600); err != nil {
 		return key, err
 	}
-	return key, files.Create(PublicPath(path), fmt.Appendln(nil, publicPrefix+key.Public().Checksummed()), 0o644)
+	return key, CreatePublic(path, key.Public())
+}
+
+// CreatePublic stores the public half of the key at path. It fails if that file exists.
+func CreatePublic(path string, key record.PublicKey) error {
+	return files.Create(PublicPath(path), fmt.Appendln(nil, publicPrefix+key.Checksummed()), 0o644)
 }
 
 // New returns a new key and the text of its file, with no passphrase, for a caller that stores it elsewhere.

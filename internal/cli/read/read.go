@@ -7,6 +7,8 @@ import "github.com/ark-registry/ark/internal/cli/home"
 // An App is one run of a command that reads or checks.
 type App struct {
 	*home.Home
+
+	post courier // of "ark watch"
 }
 
 // New returns the App of a run.

@@ -1,7 +1,9 @@
 package read
 
 import (
+	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/ark-registry/ark/internal/gateway/zone"
 	"github.com/ark-registry/ark/internal/zonetext"
@@ -21,43 +23,59 @@ type trust struct {
 // trusted returns the names that the user's names rely on, or have relied on since the last look.
 func (w *watcher) trusted() map[string]*trust {
 	all := map[string]*trust{}
-	add := func(target, by string) *trust {
-		if all[target] == nil {
-			all[target] = new(trust)
-		}
-		t := all[target]
-		if !slices.Contains(t.by[max(0, len(t.by)-1):], by) && target != by {
-			t.by = append(t.by, by)
-		}
-		return t
-	}
 	for _, each := range w.list {
-		if !each.isAsked {
-			continue
-		}
-		managers := map[string]bool{}
-		for _, r := range each.held() {
-			if include, found := zone.IncludeIn(r); found {
-				managers[include.Name] = true
-				if t := add(include.Name, each.name); t.since == 0 || include.Since < t.since {
-					t.since = include.Since
-				}
-			}
-		}
-		served := each.held()
-		for name := range managers {
-			if manager := w.byName[name]; manager != nil {
-				served = append(served, manager.held()...)
-			}
-		}
-		for _, r := range served {
-			for _, reference := range zonetext.References(each.name, r.Data) {
-				add(reference.Target, each.name)
-			}
+		if each.isAsked {
+			w.addTrusted(all, each.name)
 		}
 	}
 	delete(all, record.RosterName)
 	return all
+}
+
+// maxTrusted bounds the names that are followed for one of the user's, since strangers write the servers' records.
+const maxTrusted = 128
+
+// addTrusted adds all that a gateway may read to serve one name: its manager, the names of its name servers, and in turn
+// the managers and name servers of those. The nearest come first.
+func (w *watcher) addTrusted(all map[string]*trust, asked string) {
+	followed := map[string]bool{asked: true}
+	add := func(target string, isDirect bool) {
+		if !followed[target] && (isDirect || len(followed) <= maxTrusted) {
+			all[target], followed[target] = cmp.Or(all[target], new(trust)), true
+			all[target].by = append(all[target].by, asked)
+		}
+	}
+	isRead := map[string]bool{asked: true} // as a domain, and not only as a manager
+	for domains := []string{asked}; len(domains) > 0; domains = domains[1:] {
+		own := w.heldOf(domains[0])
+		served := slices.Clone(own)
+		for _, r := range own {
+			include, found := zone.IncludeIn(r)
+			if !found {
+				continue
+			}
+			if add(include.Name, domains[0] == asked); all[include.Name] != nil {
+				t := all[include.Name]
+				t.since = min(cmp.Or(t.since, include.Since), include.Since)
+				served = append(served, w.heldOf(include.Name)...)
+			}
+		}
+		for _, r := range served {
+			for _, reference := range zonetext.References(domains[0], r.Data) {
+				isServer := !strings.HasPrefix(reference.Text, "$INCLUDE")
+				if add(reference.Target, domains[0] == asked); isServer && followed[reference.Target] && !isRead[reference.Target] {
+					domains, isRead[reference.Target] = append(domains, reference.Target), true
+				}
+			}
+		}
+	}
+}
+
+func (w *watcher) heldOf(name string) []*record.Record {
+	if each := w.byName[name]; each != nil {
+		return each.held()
+	}
+	return nil
 }
 
 // held returns the last version and those that this look has passed, without releases.

@@ -2,7 +2,6 @@ package read
 
 import (
 	"context"
-	"io"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -33,7 +32,7 @@ their owners can change what DNS serves. A name that cannot be read is reported 
 
 --like also reports each claim of a name that resembles a word. No server learns the word.
 --exec runs a shell command with each look's report as its input, again and again until it succeeds.
-With either, the watch keeps its place in --home, and the same command line goes on where it stopped.`,
+With either, the watch keeps its place in --home, and goes on where it stopped for each name and word.`,
 		Example: `  ark watch
   ark watch example --json | jq -c 'select(.event == "transferred")'
   ark watch example --like example --heartbeat 24h --exec 'mail -s "ark watch" me@example.org'`,
@@ -90,7 +89,7 @@ func (f watchFlags) check() (words []lookalike.Word, _ error) {
 func (a *App) watch(ctx context.Context, c *client.Client, names []string, words []lookalike.Word, f watchFlags) (err error) {
 	place := new(watchPlace)
 	if keepsPlace := f.exec != "" || len(words) > 0; keepsPlace {
-		if place, err = a.loadWatchPlace(c.Verifier(), names, f); err != nil {
+		if place, err = a.loadWatchPlace(c.Verifier(), names, words, f); err != nil {
 			return err
 		}
 	}
@@ -107,49 +106,17 @@ func (a *App) watch(ctx context.Context, c *client.Client, names []string, words
 		return err
 	}
 	s := &scout{App: a, client: c, words: words, cursor: place.Cursor, feed: watched{name: "the feed"}}
-	if beginsNow := len(words) > 0 && !place.exists && !f.past; beginsNow {
+	if beginsNow := len(words) > 0 && !place.hasCursor; beginsNow {
 		brief, cancel := context.WithTimeout(ctx, a.Timeout)
 		defer cancel()
 		if s.cursor, err = c.CursorNow(brief); err != nil {
 			return err
 		}
-		if err := place.write(nil, s.cursor); err != nil {
+		if err := place.write(place.Names, s.cursor); err != nil {
 			return err
 		}
 		a.Notef("look-alikes are reported from now on; --past also finds older ones")
 	}
-	post := &courier{command: f.exec}
-	if f.exec != "" {
-		a.Stdout = io.MultiWriter(a.Stdout, &post.waiting)
-	}
-
-	var lastBeat time.Time
-	for first := true; ctx.Err() == nil; first = false {
-		w.look(ctx)
-		if err := place.noteOrigins(w); err != nil {
-			return err
-		}
-		isBehind := len(words) > 0 && s.readFor(ctx, max(f.every, time.Second))
-		isWhole := w.hasReadAll() && !isBehind && !s.feed.unreadable && ctx.Err() == nil
-		if isDue := f.heartbeat > 0 && time.Since(lastBeat) >= f.heartbeat; isDue && isWhole {
-			lastBeat = time.Now()
-			a.reportEvent(watchEvent{Name: "the watch", Event: "heartbeat"})
-		}
-		if a.Unprinted != nil { // Stop, since a watch that could not print would pass for one that has nothing to report.
-			return a.Unprinted
-		}
-		if a.deliver(ctx, post, f.every); ctx.Err() != nil {
-			break
-		}
-		if err := place.save(w, s.cursor); err != nil {
-			return err
-		}
-		if first {
-			a.Notef("watching %d of the registry's names, every %v", len(names), f.every)
-		}
-		if !isBehind {
-			sleep(ctx, f.every)
-		}
-	}
-	return nil
+	a.post = courier{command: f.exec}
+	return (&rounds{watcher: w, scout: s, place: place, flags: f, names: len(names)}).run(ctx)
 }

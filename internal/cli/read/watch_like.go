@@ -58,9 +58,8 @@ func (s *scout) reportIfAlike(r *record.Record) {
 	if likeness == "" {
 		return
 	}
-	e := watchEvent{Time: time.Now(), Name: r.Name, Event: "look-alike claimed", Likeness: likeness, Record: shell.ViewRecord(r)}
-	s.Report(e, func() {
-		s.Printf("%s %s version %d: %s", e.Time.Format(time.DateTime), e.Name, r.Version, e.Event)
+	e := watchEvent{Name: r.Name, Event: "look-alike claimed", Likeness: likeness, Record: shell.ViewRecord(r)}
+	s.tell(e, e.headline(r.Version), func() {
 		s.Field("because", lookalike.Unicode(r.Name)+" "+likeness)
 		s.Field("owner", s.DescribeOwner(&r.Owner))
 		s.Field("data", string(r.Data))

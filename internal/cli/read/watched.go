@@ -74,7 +74,7 @@ func watchedFrom(name string, origin reportedName) *watched {
 // A watchEvent is one thing that "ark watch" reports.
 type watchEvent struct {
 	Time   time.Time         `json:"time"` // of this machine, since the registry has no clock
-	Name   string            `json:"name"` // or "the feed", or "the watch"
+	Name   string            `json:"name"` // or "the feed", "the ledger" or "the watch"
 	Event  string            `json:"event"`
 	Serves []string          `json:"serves,omitempty"` // the watched names that rely on this one
 	Record *shell.RecordView `json:"record,omitempty"`
@@ -82,6 +82,12 @@ type watchEvent struct {
 	Error  string            `json:"error,omitempty"`
 
 	Likeness string `json:"likeness,omitempty"` // how a look-alike resembles a word
+	// Shortened is set if the command of --exec has refused the event with its other fields.
+	Shortened bool `json:"shortened,omitempty"`
+}
+
+func (e watchEvent) headline(version uint64) string {
+	return fmt.Sprintf("%s version %d: %s", e.Name, version, e.Event)
 }
 
 // reportVersions reports each version up to newest, so that a change which was undone between two looks shows too.
@@ -152,11 +158,11 @@ const givenUp = "given up in a rescue, or forged by retired keys"
 
 // reportGivenUp reports that the last version is no longer to be counted on. The name is then reported from its first version again.
 func (a *App) reportGivenUp(w *watched, event string) {
-	s := watchEvent{Time: time.Now(), Name: w.name, Event: event, Serves: w.serves}
+	s := watchEvent{Name: w.name, Event: event, Serves: w.serves}
 	if w.last != nil {
 		s.Record = shell.ViewRecord(w.last)
 	}
-	a.Report(s, func() { a.Printf("%s %s version %d: %s", s.Time.Format(time.DateTime), s.Name, w.version, s.Event) })
+	a.tell(s, s.headline(w.version), func() {})
 	w.version, w.last, w.beforeGap = 0, nil, nil
 }
 
@@ -167,13 +173,12 @@ func (a *App) reportVersion(w *watched, r *record.Record) {
 	if previous != nil {
 		before, w.replaced = previous.Content, append(w.replaced, previous)
 	}
-	s := watchEvent{Time: time.Now(), Name: r.Name, Event: describeChange(before.Owner, r), Record: shell.ViewRecord(r), Diff: shell.Diff(before.Data, r.Data)}
+	s := watchEvent{Name: r.Name, Event: describeChange(before.Owner, r), Record: shell.ViewRecord(r), Diff: shell.Diff(before.Data, r.Data)}
 	if previous == nil && r.Version > 1 {
 		s.Event = "changed"
 	}
 	s.Serves = w.serves
-	a.Report(s, func() {
-		a.Printf("%s %s version %d: %s", s.Time.Format(time.DateTime), s.Name, r.Version, s.Event)
+	a.tell(s, s.headline(r.Version), func() {
 		if !r.Owner.Equal(before.Owner) {
 			a.Field("owner", a.DescribeOwner(&r.Owner))
 		}
@@ -197,9 +202,5 @@ func (a *App) reportReadability(w *watched, err error) {
 
 // reportEvent reports something that is no version of a name.
 func (a *App) reportEvent(s watchEvent) {
-	s.Time = time.Now()
-	a.Report(s, func() {
-		a.Printf("%s %s: %s", s.Time.Format(time.DateTime), s.Name, s.Event)
-		a.Field("because", s.Error)
-	})
+	a.tell(s, s.Name+": "+s.Event, func() { a.Field("because", s.Error) })
 }

@@ -2,6 +2,7 @@ package lookalike
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -18,8 +19,8 @@ const lettersForASlip, lettersForASlipWithin = 5, 6
 
 // A Word is a brand or a title that somebody may imitate.
 type Word struct {
-	label string // as people write it
-	shape []rune
+	label  string // as people write it
+	shapes [][]rune
 }
 
 // NewWord takes anything that could be claimed as a name.
@@ -32,7 +33,7 @@ func NewWord(text string) (Word, error) {
 		return Word{}, fmt.Errorf("%s is not a word", text)
 	}
 	label := labelOf(name)
-	return Word{label, shape(label)}, nil
+	return Word{label, shapes(label)}, nil
 }
 
 func (w Word) String() string { return w.label }
@@ -40,24 +41,30 @@ func (w Word) String() string { return w.label }
 // Likeness says how a canonical name resembles the first of some words that it does resemble. It returns "" if there is none.
 func Likeness(name string, words []Word) string {
 	label := labelOf(name)
-	seen := shape(label)
-	text := string(seen)
+	seen := shapes(label)
 	for _, w := range words {
 		letters := utf8.RuneCountInString(w.label)
 		switch {
 		case label == w.label:
 			return "is " + w.label
-		case text == string(w.shape):
+		case w.matches(seen, slices.Equal):
 			return "looks like " + w.label
-		case strings.Contains(text, string(w.shape)):
+		case w.matches(seen, func(word, name []rune) bool { return strings.Contains(string(name), string(word)) }):
 			return "has " + w.label + " in it, or letters that look like it"
-		case letters >= lettersForASlip && slips(w.shape, seen, false) <= 1:
+		case letters >= lettersForASlip && w.matches(seen, func(word, name []rune) bool { return slips(word, name, false) <= 1 }):
 			return "is one slip from " + w.label
-		case letters >= lettersForASlipWithin && slips(w.shape, seen, true) <= 1:
+		case letters >= lettersForASlipWithin && w.matches(seen, func(word, name []rune) bool { return slips(word, name, true) <= 1 }):
 			return "has " + w.label + " in it, with one slip"
 		}
 	}
 	return ""
+}
+
+// matches reports whether a test holds for some shape of the word and some shape of a name.
+func (w Word) matches(seen [][]rune, test func(word, name []rune) bool) bool {
+	return slices.ContainsFunc(w.shapes, func(word []rune) bool {
+		return slices.ContainsFunc(seen, func(name []rune) bool { return test(word, name) })
+	})
 }
 
 func labelOf(name string) string {
@@ -67,13 +74,16 @@ func labelOf(name string) string {
 	return strings.TrimSuffix(name, record.Suffix)
 }
 
-// standIns maps the ASCII spellings that imitators use to the letters that they pass for. Unicode's tables have only
-// some of these, and turn m into rn, which would make one mistake count as two.
-var standIns = strings.NewReplacer("-", "", "0", "o", "1", "l", "i", "l", "3", "e", "4", "a", "5", "s", "rn", "m", "vv", "w")
+// standIns maps the ASCII letters that imitators use to those that they pass for. Unicode's tables have only some.
+var standIns = strings.NewReplacer("-", "", "0", "o", "1", "l", "i", "l", "3", "e", "4", "a", "5", "s")
 
-// shape reduces a label to a form that is the same for labels which differ only in hyphens, accents and letters that
+// joined makes one letter of two that pass for it. That swallows a letter of a word which ends or begins within the
+// pair, as "solar" does in "solarnews". So labels are compared both with it and without.
+var joined = strings.NewReplacer("rn", "m", "vv", "w")
+
+// shapes reduces a label to forms that are the same for labels which differ only in hyphens, accents and letters that
 // pass for one another.
-func shape(label string) []rune {
+func shapes(label string) (forms [][]rune) {
 	if strings.ContainsFunc(label, func(r rune) bool { return r > unicode.MaxASCII }) {
 		label = strings.Map(func(r rune) rune {
 			if unicode.Is(unicode.Mn, r) {
@@ -82,7 +92,11 @@ func shape(label string) []rune {
 			return unicode.ToLower(r)
 		}, confusables.Skeleton(label))
 	}
-	return []rune(standIns.Replace(label))
+	label = standIns.Replace(label)
+	for _, form := range slices.Compact([]string{joined.Replace(label), label}) {
+		forms = append(forms, []rune(form))
+	}
+	return forms
 }
 
 // slips counts the letters that must be added, dropped, changed or swapped with a neighbour to turn word into label, or else into the

@@ -28,6 +28,11 @@ func TestANameIsLikeAWord(t *testing.T) {
 		{"zürich", "looks like", "zurich zur1ch"},
 		{"новости", "is one slip", "новсти"},
 		{"bbc", "has bbc in it", "bbc-news"},
+		{"solar", "has solar in it, or", "solarnews so1ar-news"},
+		{"nova", "has nova in it, or", "supernova"},
+		{"vega", "has vega in it, or", "devvega"},
+		{"starnews", "looks like", "star-news stamews"},
+		{"journal", "looks like", "jour-nal"},
 	} {
 		for _, label := range strings.Fields(c.labels) {
 			if got := likeness(t, label, c.word); !strings.Contains(got, c.want) {

@@ -1,0 +1,96 @@
+package read
+
+import (
+	"context"
+	"io"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ark-registry/ark/internal/cli/clitest"
+	"github.com/ark-registry/ark/internal/cli/exit"
+	"github.com/ark-registry/ark/internal/gateway/dnstest"
+)
+
+func TestAWatchWhoseCommandLineIsEditedDeliversWhatWasWaiting(t *testing.T) {
+	u := clitest.NewUser(t)
+	thief := u.Elsewhere() // The watch's home has never seen the name.
+	thief.Want(exit.OK, "claim", "shop")
+	watchUntil(u, "watching", "shop", "--like", "paypal", "--past", "--exec", "false")
+	watchUntil(u, "watching", "shop", "--like", "paypal", "--exec", "true # another watch, which works")
+	thief.Want(exit.OK, "add", "shop", "@ A 192.0.2.1")
+	thief.Want(exit.OK, "claim", "paypa1")
+	watchUntil(u, "the command of --exec failed", "shop", "--like", "paypal", "--past", "--exec", "false")
+	watchUntil(u, "watching", "shop", "--like", "paypal", "--exec", "true # another watch, which works")
+
+	mail := func(args ...string) string {
+		mailbox := u.File("mailbox-" + args[len(args)-1])
+		watchUntil(u, "watching", append(args, "--exec", "cat >> "+mailbox)...)
+		text, _ := os.ReadFile(mailbox)
+		return string(text)
+	}
+	if got := mail("shop", "other", "--like", "paypal,amazon"); !strings.Contains(got, "shop.ark version 2") || !strings.Contains(got, "paypa1.ark") {
+		t.Errorf("the mended command gets:\n%s", got)
+	}
+	if got := mail("shop", "--like", "paypal"); got != "" {
+		t.Errorf("after one more edit it gets these again:\n%s", got)
+	}
+}
+
+func TestACommandThatRefusesLongReportsHearsOfEveryEvent(t *testing.T) {
+	u := clitest.NewUser(t)
+	thief, mailbox := u.Elsewhere(), u.File("mailbox")
+	thief.Want(exit.OK, "claim", "shop")
+	command := `report=$(cat); case $report in *paypal-rude*) exit 1;; esac; test ${#report} -lt 1000 && echo "$report" >> ` + mailbox
+	args := []string{"watch", "shop", "--every", "50ms", "--like", "paypal", "--exec", command}
+	watchUntil(u, "watching", args[1:]...)
+	long := strings.Repeat("; "+strings.Repeat("x", 70)+"\n", 30)
+	thief.Want(exit.OK, "claim", "paypa1", long)
+	thief.Want(exit.OK, "claim", "paypal-rude")
+
+	ctx, stop := context.WithCancel(t.Context())
+	done := make(chan error)
+	go func() { done <- u.Run(ctx, io.Discard, args...) }()
+	defer func() { stop(); <-done }()
+	awaitMail := func(text string) {
+		dnstest.Eventually(t, "the mail has "+text, func() bool {
+			mail, _ := os.ReadFile(mailbox)
+			return strings.Contains(string(mail), text)
+		})
+	}
+	awaitMail("paypa1.ark version 1: look-alike claimed")
+	thief.Want(exit.OK, "set", "shop", long)
+	awaitMail("shop.ark version 2")
+}
+
+func TestWatchFollowsAServersManagerAndItsOwnServers(t *testing.T) {
+	u := clitest.NewUser(t)
+	host := u.Elsewhere()
+	host.Want(exit.OK, "claim", "deep", "ns A 192.0.2.53")
+	host.Want(exit.OK, "claim", "plan", "@ NS ns.deep.ark.")
+	host.Want(exit.OK, "claim", "host")
+	host.Want(exit.OK, "appoint", "host", "plan")
+	u.Want(exit.OK, "claim", "shop", "@ NS ns.host.ark.")
+	args := []string{"shop", "--exec", "true"}
+	watchUntil(u, "watching", args...)
+	host.Want(exit.OK, "add", "deep", "ns A 192.0.2.66")
+	host.Want(exit.OK, "add", "plan", "@ NS ns.example.org.")
+	output := watchUntil(u, "watching", args...)
+	if !strings.Contains(output, "plan.ark version 2") || !strings.Contains(output, "deep.ark version 2") {
+		t.Errorf("the watch says:\n%s", output)
+	}
+}
+
+// Without the checkpoint, the heartbeat would come at once.
+func TestAHeartbeatComesOnlyAfterANewCheckpoint(t *testing.T) {
+	u := clitest.NewUser(t)
+	u.Want(exit.OK, "claim", "shop")
+	c := u.Cluster.Client()
+	before := clitest.Must(c.AwaitCheckpoint(t.Context(), 0))
+	began := time.Now()
+	watchUntil(u, "heartbeat", "shop", "--heartbeat", "24h")
+	if after := clitest.Must(c.NewestCheckpoint(t.Context(), 0)); after.Number == before.Number {
+		t.Errorf("a heartbeat came after %v, and rests on a checkpoint from before the watch began", time.Since(began))
+	}
+}

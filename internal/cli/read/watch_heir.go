@@ -1,0 +1,116 @@
+package read
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"time"
+
+	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/record"
+)
+
+// People edit a watch's command line, often because its reports have not been arriving. So a watch that has no place
+// of its own yet begins, for each name and each word, at the earliest point that another place in the home holds.
+
+var placeName = regexp.MustCompile(`^watch-[0-9a-f]{16}$`)
+
+// inherit fills in a new place from the others in its directory.
+func (p *watchPlace) inherit() error {
+	others, err := placesIn(filepath.Dir(p.path))
+	if err != nil {
+		return err
+	}
+	p.Names = map[string]reportedName{}
+	cursors := map[string]client.Cursor{}
+	var fromStart []string
+	for _, other := range others {
+		// A place that was left long ago would repeat all that has happened since. So it counts no more for what its heirs hold.
+		sum := other.sum()
+		heirs := slices.DeleteFunc(slices.Clone(others), func(h *watchPlace) bool { return !slices.Contains(h.After, sum) })
+		p.After = append(p.After, sum)
+		for name, r := range other.Names {
+			had, found := p.Names[name]
+			isEarlier := !found || cmp.Or(cmp.Compare(r.Rescue, had.Rescue), cmp.Compare(r.Version, had.Version)) < 0
+			if isEarlier && !slices.ContainsFunc(heirs, func(h *watchPlace) bool { return h.hasName(name) }) {
+				p.Names[name] = r
+			}
+		}
+		for _, word := range p.Words {
+			if !other.hasWord(word) || slices.ContainsFunc(heirs, func(h *watchPlace) bool { return h.hasWord(word) }) {
+				continue
+			}
+			had, found := cursors[word]
+			if cursors[word] = other.Cursor; found {
+				cursors[word] = had.Earlier(other.Cursor)
+			}
+			if other.Past {
+				fromStart = append(fromStart, word)
+			}
+		}
+	}
+	p.beginWords(cursors, fromStart)
+	return nil
+}
+
+// beginWords sets the one cursor that misses nothing for any word. The words in fromStart have been sought from the
+// registry's first claim.
+func (p *watchPlace) beginWords(cursors map[string]client.Cursor, fromStart []string) {
+	hasPast := !slices.ContainsFunc(p.Words, func(word string) bool { return !slices.Contains(fromStart, word) })
+	if p.Past && !hasPast {
+		p.hasCursor = true // It is empty, which is the beginning.
+		return
+	}
+	p.Past = hasPast && len(p.Words) > 0
+	for _, cursor := range cursors {
+		if p.hasCursor {
+			cursor = cursor.Earlier(p.Cursor)
+		}
+		p.Cursor, p.hasCursor = cursor, true
+	}
+}
+
+func placesIn(dir string) (places []*watchPlace, _ error) {
+	entries, err := os.ReadDir(dir)
+	if os.IsNotExist(err) {
+		return nil, nil
+	}
+	for _, entry := range entries {
+		if !placeName.MatchString(entry.Name()) {
+			continue
+		}
+		p := &watchPlace{path: filepath.Join(dir, entry.Name())}
+		info, err := entry.Info()
+		if err := cmp.Or(err, p.read()); err != nil {
+			return nil, err
+		}
+		p.touched = info.ModTime()
+		places = append(places, p)
+	}
+	return places, err
+}
+
+func (p *watchPlace) hasName(name string) bool {
+	_, found := p.Names[name]
+	return found
+}
+
+// hasWord also holds for a place that has a cursor, but was stored before places listed their words.
+func (p *watchPlace) hasWord(word string) bool {
+	return slices.Contains(p.Words, word) || p.Words == nil && p.Cursor != ""
+}
+
+// sum stands for a place as it is now. It changes whenever that place's watch looks again: see touch.
+func (p *watchPlace) sum() record.Digest {
+	return sha256.Sum256(fmt.Append(nil, filepath.Base(p.path), p.Cursor, p.Names, p.touched.UnixNano()))
+}
+
+// touch shows that the place's watch is still in use, even if it has got no further. It may run beside its heir, and
+// have events that only it has yet to deliver.
+func (p *watchPlace) touch() error {
+	return os.Chtimes(p.path, time.Time{}, time.Now())
+}
