@@ -52,7 +52,7 @@ func (s *script) claimAsSponsor(stop <-chan struct{}) {
 	for i := range 2 {
 		sponsor := &client.Sponsor{Key: s.billing.key, Seats: slices.Concat(s.billing.seats[i:], s.billing.seats[:i])}
 		config := client.Config{Reveal: true, Genesis: s.genesis, Memory: client.NoMemory, Dial: dialAmong(addrs, s.newSource()), Sponsor: sponsor}
-		clients = append(clients, &caller{get(client.Dial(s.ctx, config)), viaGo})
+		clients = append(clients, &caller{get(client.Dial(s.ctx, config)), viaGo, false})
 		defer clients[i].Close()
 	}
 	var claimants sync.WaitGroup

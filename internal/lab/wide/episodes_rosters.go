@@ -147,7 +147,7 @@ func (s *script) outageInChange() {
 	handed := &caller{get(client.Dial(s.ctx, client.Config{
 		Reveal: true, Genesis: s.genesis, Memory: client.NoMemory, HandedChanges: v.Changes(0),
 		Dial: dialFrom(s.newSource()),
-	})), viaNew}
+	})), viaNew, false}
 	defer handed.Close()
 	s.window(event{Kind: kindOutage, Promise: retiredKeysCountForNothing, Known: v.Roster().Version()}, func() {
 		s.lookup(handed, kindStale, s.nameIn(0))

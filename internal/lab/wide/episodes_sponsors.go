@@ -26,7 +26,7 @@ func (s *script) sponsors() {
 	}
 	claim := func(when string) {
 		config := client.Config{Reveal: true, Genesis: s.genesis, Memory: client.NoMemory, Dial: dialFrom(s.newSource()), Sponsor: &client.Sponsor{Key: key, Seats: []int{seat}}}
-		c := &caller{get(client.Dial(s.ctx, config)), viaNew}
+		c := &caller{get(client.Dial(s.ctx, config)), viaNew, false}
 		defer c.Close()
 		all(make([]struct{}, lot), func(struct{}) bool {
 			r := s.sign(get(client.DraftClaim(s.nameIn(0), nil, record.Sole(s.owners.Keys[0].Public()), dataOf(s.token()))), nil)

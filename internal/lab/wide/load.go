@@ -51,7 +51,8 @@ type load struct {
 // A caller is a Go client.
 type caller struct {
 	*client.Client
-	via via
+	via   via
+	hides bool // it hides a name that may be free, as a Client does by default
 }
 
 func intN(n int) int       { return mathrand.IntN(n) }
@@ -86,14 +87,15 @@ func (l *load) dialOnly(n *node) *caller {
 func (l *load) newSource() int { return int(l.serial.Add(1) % 60000) }
 
 func (l *load) dialThrough(way via, mirrors []string, dial dialer) *caller {
-	config := client.Config{Reveal: true, Genesis: l.genesis, Memory: client.NoMemory, Mirrors: mirrors, Dial: dial, BeforeSend: func(r *record.Record) error {
+	hides := intN(2) == 0
+	config := client.Config{Reveal: !hides, Genesis: l.genesis, Memory: client.NoMemory, Mirrors: mirrors, Dial: dial, BeforeSend: func(r *record.Record) error {
 		l.rec.add(event{Kind: kindOffer, Start: l.rec.Now(), Name: r.Name, Sent: r.Bytes()})
 		return nil
 	}}
 	if changes := l.changes.Load(); changes != nil {
 		config.RosterChanges = *changes
 	}
-	return &caller{get(client.Dial(l.ctx, config)), way}
+	return &caller{get(client.Dial(l.ctx, config)), way, hides}
 }
 
 // rememberChanges has every new client and command begin with the changes of roster so far, as those of an old user do.
@@ -407,6 +409,8 @@ func (l *load) lookup(c *caller, kind kind, name string) bool {
 	e, ask := event{Kind: kind, Via: c.via, Name: name, Limit: lookupLimit, Known: c.Verifier().Handed(), Start: l.rec.Now(), Outcome: answered}, c.Lookup
 	if kind == kindStale {
 		ask, e.Limit = c.LookupStale, 3*lookupLimit
+	} else if c.hides { // Client.Lookup allows itself as long again.
+		e.Limit *= 2
 	}
 	result, err := ask(ctx, name)
 	switch e.endWith(err); {

@@ -67,7 +67,9 @@ func New(ctx context.Context, h *history.History, rec *history.Recorder, dial Di
 		}
 	}
 	for i := range Clients + 1 {
-		c, err := client.Dial(ctx, client.Config{Reveal: true, Genesis: genesis, Memory: client.NoMemory, Dial: skewed(genesis, i, dial)})
+		// Every other client hides a name that may be free, as a Client does by default.
+		config := client.Config{Reveal: i%2 == 0, Genesis: genesis, Memory: client.NoMemory, Dial: skewed(genesis, i, dial)}
+		c, err := client.Dial(ctx, config)
 		if err != nil {
 			l.Close()
 			return nil, err
