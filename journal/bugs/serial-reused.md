@@ -19,4 +19,4 @@ For that case, each edition has a random tag in a TXT record at the apex, and ea
 A server that ignores the deletion of a record which it lacks would not notice at all.
 
 **Since then** the serial comes from the ledger, and the clock plays no part: see [zone-serials.md](../zone-serials.md).
-So what was left is gone: a lost disk and a wrong clock change no serial.
+An edition that holds a manager's change back could still share its serial with another primary's, so its SOA record now says what is held. Any other primary sends the whole zone in place of an increment: see `TestAHeldEditionIsNotTakenForAnotherOfItsSerial`.

@@ -1,6 +1,7 @@
 package primary
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"slices"
@@ -54,7 +55,7 @@ func (e edition) snapshot() export.Snapshot { return export.Snapshot{Pages: e.pa
 
 // holding returns e with the changes of some included names held back, as export.Pacer asks. Those must be published
 // later even if no page is added, which needs a higher serial. So this edition takes the serial just below that of its
-// pages. Another primary may give that serial to a different zone, which the record from Primary.tag exposes.
+// pages. Another primary may give that serial to a different zone, so the SOA record says what is held: see host.
 func (e edition) holding(held map[string]uint64) edition {
 	if len(held) > 0 {
 		e.serial, e.held = e.serial-1, held
@@ -94,6 +95,22 @@ func (e edition) counts() string {
 	return name.String() + countSuffix
 }
 
+// holdPrefix begins the made-up host name of an edition that holds a name back.
+const holdPrefix = "held-"
+
+// host returns the made-up host name in an edition's SOA record, or "" if its serial is enough to know it by. A primary
+// that took a held edition for another of that serial would send an increment that does not fit. NSD applies such an
+// increment, and serves the mixture until it has fetched the whole zone.
+func (e edition) host() string {
+	if len(e.held) > 0 {
+		sum := sha256.Sum256(fmt.Append(nil, e.held))
+		return fmt.Sprintf("%s%x.%s", holdPrefix, sum[:8], e.counts())
+	} else if len(e.pages) > 1 {
+		return e.counts()
+	}
+	return ""
+}
+
 // near returns the edition that an SOA record belongs to, if that is within maxLag of e and of the same roster. Any primary may have made it.
 func (e edition) near(soa *dns.SOA) (_ edition, found bool) {
 	if len(e.held) > 0 {
@@ -121,11 +138,15 @@ func (e edition) near(soa *dns.SOA) (_ edition, found bool) {
 
 // heldBy returns the edition that a secondary has, by the SOA record in its request. The editions are this primary's, oldest first.
 func heldBy(soa *dns.SOA, editions []edition) (_ edition, found bool) {
-	hasCounts := strings.HasSuffix(strings.ToLower(soa.Ns), countSuffix) // Some programs send only the serial.
+	host := strings.ToLower(soa.Ns)
+	isMadeUp, isBare := strings.HasSuffix(host, countSuffix), dns.CountLabel(host) == 0 // Some programs send only the serial.
 	for _, e := range editions {
-		if e.serial == soa.Serial && (!hasCounts || strings.EqualFold(soa.Ns, e.counts())) {
+		if e.serial == soa.Serial && (host == e.host() || isBare || !isMadeUp && len(e.held) == 0) {
 			return e, true
 		}
+	}
+	if strings.HasPrefix(host, holdPrefix) && isMadeUp {
+		return edition{}, false
 	}
 	return editions[len(editions)-1].near(soa)
 }
@@ -136,9 +157,7 @@ func (p *Primary) apex(e edition) zone.Records {
 	soa := records[0].(*dns.SOA)
 	soa.Expire = uint32(p.cfg.Expire.Seconds())
 	soa.Refresh, soa.Retry = min(soa.Refresh, soa.Expire/2), min(soa.Retry, soa.Expire/4)
-	if len(e.pages) > 1 {
-		soa.Ns = e.counts()
-	}
+	soa.Ns = cmp.Or(e.host(), soa.Ns)
 	return records
 }
 
