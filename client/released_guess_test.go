@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/internal/net/transport"
@@ -39,19 +40,17 @@ func TestARightGuessAtAReleasedNameLooksLikeAWrongOne(t *testing.T) {
 			return m
 		}
 		ctx, cluster, c := start(t, inproc.Options{Wrap: tapped(func(inproc.Server) tap { return tap{in: spy} })})
-		guesses := map[string]*wire.Outcome{}
+		claims, releases := map[string]*cert.Certified{}, map[string]*cert.Certified{}
 		for _, name := range []string{"wanted.ark", "other.ark"} {
-			release(ctx, c, name)
-			guesses[name] = &wire.Outcome{
-				Slot: record.Slot{Name: record.HashName(name), Version: 1}, Certified: must(c.Lookup(ctx, name)).Certified(),
-			}
+			claims[name] = must(c.Claim(ctx, name, sole(alice), nil, alice)).Certified
+			releases[name] = must(c.Release(ctx, claims[name].Record, alice)).Certified
 		}
 		time.Sleep(time.Minute)
-		observe := func(name string) seen {
+		observe := func(old *cert.Certified) seen {
 			envelopes.Store(0)
 			lookupsOfGuess.Store(0)
 			otherLookups.Store(0)
-			guess.Store(guesses[name])
+			guess.Store(&wire.Outcome{Slot: record.Slot{Name: old.Record.Slot().Name, Version: 1}, Certified: old})
 			victim := cluster.Client()
 			defer victim.Close()
 			if _, err := victim.Claim(within(t, 4*time.Second), "wanted.ark", sole(bob), nil, bob); !errors.Is(err, client.ErrOutcomeUnknown) {
@@ -59,8 +58,10 @@ func TestARightGuessAtAReleasedNameLooksLikeAWrongOne(t *testing.T) {
 			}
 			return seen{envelopes.Load(), lookupsOfGuess.Load(), otherLookups.Load()}
 		}
-		if right, wrong := observe("wanted.ark"), observe("other.ark"); right != wrong {
-			t.Errorf("after a right guess the seats see %+v, and after a wrong one %+v", right, wrong)
+		for kind, old := range map[string]map[string]*cert.Certified{"claim": claims, "release": releases} {
+			if right, wrong := observe(old["wanted.ark"]), observe(old["other.ark"]); right != wrong {
+				t.Errorf("after the right %s the seats see %+v, and after a wrong one %+v", kind, right, wrong)
+			}
 		}
 	})
 }

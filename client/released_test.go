@@ -116,16 +116,16 @@ func TestALoserReadsNoHistory(t *testing.T) {
 	})
 }
 
-// Every seat answers a claim that is sent as version 1 with the certificate of the name's first holder, and drops it the
-// first time that it comes.
+// Every seat answers a claim that is sent as version 1 with the certificate of the name's first holder, and drops it,
+// for the first five seconds.
 func TestAnOldCertificateKeepsNoClaimFromAReleasedName(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		var old atomic.Pointer[wire.Outcome]
 		var lied sync.Map
-		ctx, cluster, c := start(t, inproc.Options{Wrap: tapped(func(s inproc.Server) tap {
+		ctx, cluster, c := start(t, inproc.Options{Wrap: tapped(func(inproc.Server) tap {
 			return tap{in: func(conn transport.Conn, m wire.Message) wire.Message {
 				if submit, ok := m.(*wire.Submit); ok && old.Load() != nil && len(submit.Envelopes) > 0 {
-					if _, again := lied.LoadOrStore(s.Seat, true); !again {
+					if first, _ := lied.LoadOrStore(0, time.Now()); time.Since(first.(time.Time)) < 5*time.Second {
 						conn.Send(old.Load())
 						return nil
 					}

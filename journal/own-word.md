@@ -23,6 +23,8 @@ Two bugs had one shape: a client acted on a reply that was true, or that enough 
 | Look the claim's name up privately | That a lookup follows at all tells the server that its guess was right. |
 | **Look up the name that the certificate shows, whichever it is** | Chosen. The server named it, so it learns nothing, and a loser needs no more lookups than before. |
 
+At first every such certificate was looked up. But a release that the claim can follow decides nothing, whatever the lookup says, so that one is now ignored.
+
 A claim's other seats send their outcomes after the first has ended it. So the Go client remembers for 15 to 30 s which of its claims have been decided, and makes no lookup for those.
 
 A claim with no `since` cannot follow a release by itself. It has to look the name up and sign again, so it shows a released name with or without a liar.

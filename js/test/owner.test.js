@@ -619,11 +619,12 @@ test('a claim takes a released name with one envelope, and reads nothing', async
   assert.deepEqual([calls.map(({ path }) => path), signed[0].since], [['claims'], 10]);
 });
 
-test('a gateway’s right guess at a released name looks like a wrong one', async (t) => {
-  const other = await sign('other.ark', release.owner, await sign('other.ark', me));
+for (const kind of ['claim', 'release']) test(`a gateway’s right guess at a released name, with an old ${kind}, looks like a wrong one`, async (t) => {
+  const other = await sign('other.ark', me);
+  const releases = [release, await sign('other.ark', release.owner, other)].map((record) => dated(record, 9));
   const seen = [];
-  for (const guess of [release, other]) {
-    const { claim } = simulateDated(t, () => proof(dated(guess, 9)));
+  for (const [i, guess] of (kind === 'claim' ? [mine, other] : releases).entries()) {
+    const { claim } = simulateDated(t, ({ path }) => proof(path === 'claims' ? guess : releases[i]));
     const [serve, requests] = [globalThis.fetch, []];
     t.mock.method(Math, 'random', () => 0);
     t.mock.method(globalThis, 'fetch', (url, options) => {

@@ -15,8 +15,8 @@ import (
 // right guess made the Client do something, the seat would learn the name in time to take it.
 //
 // So an outcome that has neither the claim's own record nor a proof of its loss ends no claim that may follow a
-// release. The name that the outcome shows is looked up, whether or not this Client is claiming it. The claim ends only
-// if the answer leaves it nothing to win.
+// release. If it shows a release that the claim can follow, it is ignored. If it shows an owner, its name is looked up,
+// whether or not this Client is claiming that. The claim ends only if the answer leaves it nothing to win.
 
 // A showing is one seat's outcome.
 type showing struct {
@@ -54,6 +54,11 @@ func (w *write) mayMove() bool { return w.isClaim && w.record.Version == 1 && w.
 // isIdle reports whether a slot has lately been decided, and no write waits for it.
 func (ws *writes) isIdle(slot record.Slot) bool {
 	return (ws.guesses.decided[0][slot] || ws.guesses.decided[1][slot]) && len(ws.bySlot[slot]) == 0
+}
+
+// isWrongGuess reports whether an outcome that nobody waits for would be looked up if it were for a claim's name.
+func (ws *writes) isWrongGuess(slot record.Slot, shown *record.Record) bool {
+	return ws.sealsMovable && slot.Version == 1 && !shown.Released() && len(ws.bySlot[slot]) == 0 && !ws.isIdle(slot)
 }
 
 // checkGuess has the name of an outcome looked up.
