@@ -13,11 +13,11 @@ keys that have left the roster can steal a name, and one stranger can exhaust a 
   An operator with other Unicode tables than the roster names refuses claims, where it used to exit.
 - **An epoch lasts for at least 1.2 s**, so that liars cannot keep claims out by ending one after another. In a spell of trouble five leaders in a row are given 4.8 s, so that liars cannot stall a slow network by feigning a quick one. No leader is given more than 9.6 s.
 - **Claims are taken only as fast as they are certified.** Beside a slow operator or a slow leader the rest are refused at once.
-  A rush recovers after one operator's pause beside liars who mark no claim good, or only a mob's, though [slowly if the mob makes most of the rush](../docs/known-issues.md). A small claim gets spare room beside a mob, and displaces no other.
+  A rush recovers after one operator's pause beside liars who mark no claim good, or only a mob's, though [slowly if the mob makes most of the rush](../README.md#known-issues). A small claim gets spare room beside a mob, and displaces no other.
 - **An operator bounds what it sends to all strangers together**, by the new setting `reply_bytes` under `[limits]`. By default that is 1 MiB a second and twelve times a seat's lanes. Sources take turns beyond it, and lookups that would draw more than half of it are refused.
   The padding that keeps links warm shrinks with the lanes too.
 - **Repairs that nobody waits for give way to owners' updates**, beyond a quarter of a lane. **The Go client passes over a slow server for 8 s at most**, where it was five minutes, so readers return to their nearest soon after an attack.
-- **An update that a seat has taken on waits for room** when an epoch ends, where it was refused. Liars can no longer hold a chosen update back while the log stands still, though they can [its successor](../docs/known-issues.md).
+- **An update that a seat has taken on waits for room** when an epoch ends, where it was refused. Liars can no longer hold a chosen update back while the log stands still, though they can [its successor](../README.md#known-issues).
 - **The Go client leaves a seat that keeps outcomes back**, which could make every write take 2 s. A new client does not dial more seats in the first 1.25 s of a slow proof of the roster.
 - **A lookup or a history that has used half of its time goes to five operators themselves**, whatever other servers do. Updates outlast a log that stands still by about 23 s, where it was 9.
 - **A history can be read over a slow link**, and so a released name can be claimed there. The Go and JavaScript clients wait for a reply that is still arriving, as does `ark status`. Servers that send slowly can cost a history half of its `--timeout`, where it was 2.5 s.
@@ -117,7 +117,7 @@ keys that have left the roster can steal a name, and one stranger can exhaust a 
 - **A shard does not rest while a seat would have to wait to rejoin**, so lowering `rejoin_checkpoints` no longer makes that wait longer.
 - **A server that fails no longer exits as if it had been told to stop**, and the line "stopped" names the signal. `ark genesis import` refuses a genesis file that has an import already.
 - **One retired key cannot pin a reader to a rival of the newest change of roster**, or get an operator convicted that was only cut off. A reader goes over to the change that retires a key of the other's certificate, and stops if each does.
-- **Operators that one retired key has misled return by themselves**, and keep their memory, unless they have certified [a dropped replacement](../docs/known-issues.md). For that an operator begins a new roster's first epoch only once eight peers stand there, and a pulse has a new last field, `outset`. A frame of the write-ahead log ends with the scope of its roster, and with the last switch from a roster to a rival.
+- **Operators that one retired key has misled return by themselves**, and keep their memory, unless they have certified [a dropped replacement](../README.md#known-issues). For that an operator begins a new roster's first epoch only once eight peers stand there, and a pulse has a new last field, `outset`. A frame of the write-ahead log ends with the scope of its roster, and with the last switch from a roster to a rival.
   A ledger stores no pages that contradict its checkpoint, unless retired keys may have signed that.
 - **Operators that were cut off through a change of key no longer lend that key their word.** A lookup that is not fresh bears with a retired signer only until the reader knows that the handover is over. `client.Config` has `TakenUp` for that, and a home and the page remember it.
   Evidence lapses once any key of its roster has been replaced. An operator whose ledger is damaged takes no second end of the roster before its own, for which a frame also notes where its term began.

@@ -72,7 +72,7 @@ func (p party) startGateway(flags ...string) (addr string, kill func()) {
 func TestNetEPP(t *testing.T) {
 	t.Parallel()
 	if exec.Command(dnstest.Need(t, "perl"), "-MNet::EPP::Simple", "-MIO::Socket::SSL", "-e1").Run() != nil {
-		t.Skip("Net::EPP is not installed: run .ci/install")
+		dnstest.Lacks(t, "Net::EPP")
 	}
 	cluster, args := inproc.Start(t, inproc.Options{}), []string{"testdata/registrar.pl"}
 	for _, id := range []string{"acme", "zenith"} {

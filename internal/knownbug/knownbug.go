@@ -21,7 +21,7 @@ import (
 const showBugs = "ARK_SHOW_BUGS"
 
 // Expect marks the calling test as expected to fail, with output that contains the symptom. The name is the bug's name in
-// docs/known-issues.md. Call it before the test does anything else.
+// the README's known issues. Call it before the test does anything else.
 func Expect(t *testing.T, name, symptom string) {
 	t.Helper()
 	if os.Getenv(showBugs) != "" {
@@ -49,7 +49,7 @@ func judge(output string, result error, symptom string) error {
 	var failed *exec.ExitError
 	switch {
 	case result == nil:
-		return errors.New("its test passes, so take away the mark and its row in docs/known-issues.md")
+		return errors.New("its test passes, so take away the mark and its row in the README's known issues")
 	case !errors.As(result, &failed):
 		return fmt.Errorf("its test could not be run: %w", result)
 	case !strings.Contains(output, symptom):

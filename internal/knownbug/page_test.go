@@ -10,7 +10,7 @@ import (
 	"testing/fstest"
 )
 
-const pageOfBugs = "docs/known-issues.md"
+const pageOfBugs = "README.md"
 
 var (
 	mark = regexp.MustCompile(`knownbug\.Expect\(\w+,\s*"([^"]+)"`)

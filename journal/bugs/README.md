@@ -5,7 +5,7 @@ A review of d98578b by a language model reproduced 86 bugs, and more were found 
 
 ## Open
 
-[The known issues](../../docs/known-issues.md) list these.
+[The known issues](../../README.md#known-issues) list these.
 
 ## Closed since 691265f4
 

@@ -4,7 +4,7 @@ These are the counts that stood beside [the promises](../../cmd/arkcheck/promise
 P11, P24, P27, P43, P47, P54, P55 and P66 to P68 have since been reworded to say what the product does, and their former words are given here.
 
 The results below are of commit 5f34022, with seed 10301: 126,726 writes, 252,753 fresh reads and 55,115 stale ones in the plans of the wide check. All 30 parts passed, though the workloads [refused much](../wide-check.md#a-run-after-the-undoing), which no judge has a limit on.
-No lookup was wrong, and no saved write was lost that a rescue had not listed. The run does not stage [the known issues](../../docs/known-issues.md) on purpose, so "held" says nothing of them.
+No lookup was wrong, and no saved write was lost that a rescue had not listed. The run does not stage [the known issues](../../README.md#known-issues) on purpose, so "held" says nothing of them.
 A count is of comparisons by the wide check's judge. Two to four parts ran at a time, each on 8 cores of one machine, and no real machine lost its power. [The journal](../wide-check.md) has every run, with those that failed.
 
 | | Result | Former words |

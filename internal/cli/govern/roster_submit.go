@@ -15,6 +15,11 @@ func (a *App) rosterSubmitCommand() *cobra.Command {
 	var handover bool
 	var without []string
 	cmd := a.own.SubmitCommand()
+	cmd.Short = "Pool the signatures on a change of roster, and send it"
+	cmd.Long = `Pool the offline keys' signatures in copies of one change of roster, and send it. Anyone may do so, and it is
+safe to do again. It refuses unless nine operators that keep their keys are live, since the registry would stop otherwise.`
+	cmd.Example = "  ark roster submit change-*.json"
+	cmd.Flags().Lookup("wait").Hidden = true // It is for claims.
 	// --handover lets a seat be replaced while four other operators are down, by counting that seat as live. It is off
 	// by default because the command cannot check the promise, and the registry stops if it is broken. Give it only if
 	// both of the conditions in its help hold. See journal/changing-the-roster.md and

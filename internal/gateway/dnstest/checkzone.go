@@ -11,7 +11,7 @@ import (
 func CheckZone(t *testing.T, zone []byte) {
 	t.Helper()
 	if _, err := exec.LookPath("named-checkzone"); err != nil {
-		t.Skip("named-checkzone is not installed")
+		Lacks(t, "named-checkzone")
 	}
 	path := filepath.Join(t.TempDir(), "ark.zone")
 	if err := os.WriteFile(path, zone, 0o600); err != nil {

@@ -51,15 +51,25 @@ func document(t *testing.T) string {
 	return string(text)
 }
 
-// Need returns the path of a program that .ci/install provides, and skips the test if it is missing.
+// Need returns the path of a program that .ci/install provides, or else calls Lacks.
 func Need(t *testing.T, program string) string {
 	for _, path := range []string{program, "/usr/sbin/" + program} {
 		if path, err := exec.LookPath(path); err == nil {
 			return path
 		}
 	}
-	t.Skipf("%s is not installed: run .ci/install", program)
+	Lacks(t, program)
 	return ""
+}
+
+// Lacks ends a test whose tool is missing. It skips the test, except in CI, where that would hide a broken install.
+func Lacks(t testing.TB, tool string) {
+	t.Helper()
+	end := t.Skipf
+	if os.Getenv("CI") != "" {
+		end = t.Fatalf
+	}
+	end("%s is not installed: run .ci/install", tool)
 }
 
 // File writes text to a file in a new temporary directory, and returns its path.
