@@ -17,7 +17,7 @@ import (
 
 // File writes the newest checkpoint of every shard as one zone file. It downloads the ledgers into a temporary
 // directory and audits them before it writes anything. If notes is not "", files that begin with that path spare
-// the next export the signatures that this one has checked. progress may be nil.
+// the next export the signatures that this one has checked, and make it fail on a second history. progress may be nil.
 func File(ctx context.Context, w io.Writer, v *cert.Verifier, top zone.Top, notes string, progress audit.Progress) error {
 	scratch, err := os.MkdirTemp("", "ark-zone-")
 	if err != nil {
@@ -39,6 +39,7 @@ func File(ctx context.Context, w io.Writer, v *cert.Verifier, top zone.Top, note
 		follower.Once()
 		if notes != "" {
 			follower.NoteIn(notes + strconv.Itoa(shard))
+			follower.RememberIn(notes + strconv.Itoa(shard) + "-last")
 		}
 		followers = append(followers, follower)
 	}
