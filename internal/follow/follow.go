@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/net/hosts"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
@@ -113,6 +114,9 @@ func (f Follower) Listen(c transport.Conn, heard func()) {
 // AskGenesisMirrors asks the mirrors that the genesis file lists for changes of roster. Once every operator has moved,
 // those mirrors may be the only known addresses that still answer. tcp may be nil.
 func (f Follower) AskGenesisMirrors(ctx context.Context, tcp transport.DialFunc) {
+	if tcp == nil {
+		hosts.System.Await(ctx, f.Verifier.Genesis().Mirrors...)
+	}
 	ctx, cancel := context.WithTimeout(ctx, transport.HandshakeTimeout+visitTimeout)
 	defer cancel()
 	dialer := transport.Dialer{Registry: f.Verifier.ID(), TCP: tcp}

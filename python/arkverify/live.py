@@ -27,6 +27,14 @@ class NotReady(ConnectionError):
     """The server has just started, or is catching up, and may soon answer."""
 
 
+def connect_to_any(places, patience):
+    """Returns a TCP connection to the first of a host's addresses that takes one."""
+    for *_, place in places[:-1]:
+        with suppress(OSError):
+            return socket.create_connection(place[:2], patience)
+    return socket.create_connection(places[-1][-1][:2], patience)
+
+
 class Connection:
     """A reader trusts no server, so it has no use for the server's key. One deadline covers all that it sends and reads."""
 
@@ -38,7 +46,10 @@ class Connection:
         tls.set_alpn_protocols(protocols)
         host, _, port = address.rpartition(":")
         try:
-            self.socket = tls.wrap_socket(socket.create_connection((host.strip("[]"), port), patience))
+            began = time.monotonic()
+            places = socket.getaddrinfo(host.strip("[]"), port, type=socket.SOCK_STREAM)
+            self.deadline += time.monotonic() - began  # The server is not to blame for this machine's resolver.
+            self.socket = tls.wrap_socket(connect_to_any(places, patience))
         except UnicodeError as error:  # A roster may give any bytes for an address.
             raise ConnectionError("that is not a host and a port") from error
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)  # A request would otherwise wait 40 ms for an acknowledgement.

@@ -100,7 +100,7 @@ func UnderOneRoster[T any](ctx context.Context, p *Pool, request func(context.Co
 		attempt, cancel := context.WithCancel(ctx)
 		stop := context.AfterFunc(began.ctx, cancel)
 		slow := time.AfterFunc(limits.LostAfter, func() { p.Spawn(func() { p.AskMirrors(attempt) }) })
-		result, err := request(attempt)
+		result, err := PastSlowLookups(attempt, p, request)
 		if wasQuick := slow.Stop(); wasQuick && errors.Is(err, fault.ErrUnavailable) {
 			p.AskMirrors(attempt)
 		}

@@ -83,11 +83,13 @@ func (rd *Reader) lookup(ctx context.Context, l *lookup) (*Result, error) {
 
 // lookup begins a lookup that has its hash, and waits for it.
 func (r *reads) lookup(ctx context.Context, l *lookup) (*Result, error) {
-	for {
-		if result, err := r.try(ctx, new(*l)); err != errLookupTimeout || !r.AwaitNews(ctx) {
-			return result, err
+	return conn.PastSlowLookups(ctx, r.Pool, func(ctx context.Context) (*Result, error) {
+		for {
+			if result, err := r.try(ctx, new(*l)); err != errLookupTimeout || !r.AwaitNews(ctx) {
+				return result, err
+			}
 		}
-	}
+	})
 }
 
 func (r *reads) try(ctx context.Context, l *lookup) (*Result, error) {

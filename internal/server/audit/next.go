@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/ark-registry/ark/cert"
+	"github.com/ark-registry/ark/internal/net/hosts"
 )
 
 // ErrInDoubt means that a Follower's copy does not lead from what was audited before to what the operators show. Only a whole audit,
@@ -17,6 +18,7 @@ var ErrInDoubt = errors.New("the registry does not simply extend what was audite
 func (f *Follower) Next(ctx context.Context, before *cert.CertifiedCheckpoint, progress Progress) (Report, error) {
 	v := f.verifier
 	goals, err := seeking(ctx, v, nil, func() ([]*cert.CertifiedCheckpoint, error) {
+		hosts.System.Await(ctx, addrsIn(v, f.shard)...)
 		return survey(ctx, v, f.shard, dialer(v, f.shard, nil), v.Size().Quorum())
 	})
 	if err != nil {

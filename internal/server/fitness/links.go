@@ -10,6 +10,7 @@ import (
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/follow"
+	"github.com/ark-registry/ark/internal/net/hosts"
 	"github.com/ark-registry/ark/internal/net/transport"
 	"github.com/ark-registry/ark/internal/net/wire"
 	"github.com/ark-registry/ark/record"
@@ -139,6 +140,9 @@ func (p *Prober) connect(ctx context.Context, l *Link, key *record.PrivateKey) (
 
 // greet times the round trip as any client could, by asking for changes to the roster. No other request has a shorter reply.
 func (p *Prober) greet(ctx context.Context, l *Link) error {
+	if p.Dial == nil {
+		hosts.System.Await(ctx, p.Verifier.Roster().Operators[l.seat].Addrs[l.Shard])
+	}
 	ctx, hangUp := context.WithTimeout(ctx, greetingLife)
 	defer hangUp()
 	conn, err := p.connect(ctx, l, nil)
