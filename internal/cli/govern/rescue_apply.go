@@ -85,7 +85,7 @@ func (a *App) applyToShard(s *serve.OperatorSetup, paths []string, flags applyFl
 	}
 	var sources []disk.FS
 	for _, path := range flags.ledgers {
-		if sameFile(path, s.Data) {
+		if sameFile(path, s.Data) || sameFile(path, s.Archive) {
 			continue
 		}
 		dir, err := openExisting(path)
