@@ -6,8 +6,10 @@
 
 **How it showed.** A real operator that had lost one archived file took minutes to mend it. The ledger's own test then showed that it offers its base meanwhile. An offer says that its maker [holds every page](../../docs/history.md#a-newcomer), so a newcomer could vote early with too few copies left.
 
-**The fix.** A ledger offers no base while it knows of a page that it lacks.
+**The fix.** A ledger offers no base while it knows of a page that it lacks. At first it knew that only once a reader or the daily check had met the page, and a deleted file that was still open was never missed. Now it compares each file's size with its table of pages, at a start and then each minute, and offers nothing before the first comparison.
 
-**What is left.** It knows only once a reader or its background check has met that page. `ark_operator_history_missing_bytes` stays 0 for such a loss.
+**The cost.** One opening of each file a minute, or less often if that takes over a hundredth of the time.
 
-**The test.** `TestALedgerThatHasLostAFileOfItsArchiveOffersNoBase` in internal/store/ledger.
+**What is left.** Bytes that go bad inside a file are found by the daily reading.
+
+**The tests.** `TestALedgerThatHasLostAFileOfItsArchiveOffersNoBase`, `TestNoBaseIsOfferedBeforeTheFilesOfTheHistoryAreKnownToBeThere` and `TestAFileThatIsDeletedWhileTheLedgerRunsIsMissedAndMended` in internal/store/ledger.

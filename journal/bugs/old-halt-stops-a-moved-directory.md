@@ -12,5 +12,7 @@
 |---|---|
 | the newest roster or rescue that it knows | A machine without its volume may know only the genesis file. Every directory would then seem to have run since. |
 | the time | A clock that is behind, as on a new machine, would let a halted key run, and that can lose a saved write. |
+| both of those | It takes only a new machine with a wrong clock, in a registry that has been rescued before, to let a halted key run. |
+| its survey, which the plan lists | The party halted again on the machine where it applied the plan, so the plan may have only that survey. |
 
 **The test.** `TestAnOldHaltDoesNotStopADirectoryThatMovesIn`, in internal/store/custody, is expected to fail.
