@@ -45,3 +45,10 @@ func (f *Follower) Next(ctx context.Context, before *cert.CertifiedCheckpoint, p
 	}
 	return report, nil
 }
+
+func addrsIn(v *cert.Verifier, shard int) (addrs []string) {
+	for _, o := range v.Roster().Operators {
+		addrs = append(addrs, o.Addrs[shard])
+	}
+	return addrs
+}
