@@ -5,6 +5,7 @@ package fitness
 import (
 	"time"
 
+	"github.com/ark-registry/ark/internal/core/executor"
 	"github.com/ark-registry/ark/internal/core/lanes"
 	"github.com/ark-registry/ark/internal/core/limits"
 	"github.com/ark-registry/ark/roster"
@@ -76,9 +77,20 @@ func NeedsOf(r *roster.Roster, stored Ledger) Needs {
 		DiskBytes: claimCopies*claimBytes + updateCopies*updateBytes + indexBytes*updates,
 		// The ledger's size must be free too, since a damaged ledger is copied aside before it is fetched again.
 		FreeDisk: stored.Bytes + uint64((claimBytes+updateBytes)*rushLength.Seconds()),
-		Memory:   max(uint64(rushMemory*(claims+updates)), leastMemory) + nameMemory*stored.Names,
+		Memory:   max(uint64(rushMemory*(claims+updates)), leastMemory) + windowMemory(r) + nameMemory*stored.Names,
 
 		PeerBytes: ownLanes + openingBytes*claims + endorsementBytes*updates + seats*logBytes,
 		RoundTrip: core.FetchAfter,
 	}
+}
+
+// windowMemory returns what a full window of a draw takes, beside a rush, or 0 if the roster has no more draws.
+func windowMemory(r *roster.Roster) uint64 {
+	// A claim's price is its cost rounded down, so one unit can buy almost two units' bytes. While a window is drawn,
+	// those are held as envelopes and as records, and the next window's envelopes may have come too.
+	const unitBytes, copies = 2 * seal.SignatureCost, 3
+	if r.Rules.DrawWait(time.Now()) == 0 {
+		return 0
+	}
+	return min(uint64(r.Size())*uint64(r.Rules.ClaimsBurst), executor.MostWaiting) * unitBytes * copies
 }
