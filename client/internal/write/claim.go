@@ -95,7 +95,8 @@ func (wr *Writer) claimAny(ctx context.Context, wanted record.Content, keys []re
 		return nil, err
 	}
 	if wanted.Request.IsZero() {
-		cl.isNew, cl.signed = !wr.isRepeated, wr.unsettled.of(&cl.wanted)
+		cl.isNew = !wr.isRepeated && !wr.unsettled.mayHaveDropped(&cl.wanted)
+		cl.signed = wr.unsettled.of(&cl.wanted)
 	}
 	if cl.isRetry = len(cl.signed) > 0; cl.isRetry {
 		cl.wanted.Request = cmp.Or(cl.signed[0].Request, cl.wanted.Request)
