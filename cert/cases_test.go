@@ -545,6 +545,13 @@ func (w *world) answerVectors() (vectors []vector) {
 	add("a tenth statement, which says that all others are void", ok, claimed, 0, nil, spare(Holders{4: 9, 9, 9, 9, 9, 9, 9, 9, 9}))
 	add("a tenth statement, in place of one that is void", ok, claimed, 0, holders(map[int]Holders{5: {4: 2}, 6: {4: 2}}), spare(Holders{4: 2}))
 	add("a tenth statement, and two that are void", notFresh, claimed, 0, holders(map[int]Holders{5: {4: 2}}), spare(Holders{12: 2}))
+	add("two statements of one seat, from before and after its rejoin", ok, claimed, 0, nil, func(_ *Ask, a *Answer, _ *Item) {
+		again := *a.Statements[0]
+		again.SetHolders(&Holders{4: 2})
+		again.Signature = key(holder(again.Roster, again.Seat)).Sign(again.Message(w.id()))
+		a.Statements = append(a.Statements, &again)
+	})
+	add("a holder of seat 16", ok, claimed, 0, except(Exception{3, 16, 2}), nil)
 	add("holders under another ask's number", ok, claimed, 0, except(Exception{4, 4, 2}), nil)
 
 	// twin asks for a name whose hash first differs in the given byte, and shows it absent.

@@ -65,7 +65,7 @@ func ClashesAmong(statements []*Statement) (c Clashes) {
 	}
 	for i, s := range statements {
 		for j, other := range statements {
-			if other.Seat != s.Seat && holders[j][s.Seat] > holders[i][s.Seat] {
+			if holders[j][s.Seat] > holders[i][s.Seat] {
 				c[s.Seat], c[other.Seat] = c[s.Seat].With(other.Seat), c[other.Seat].With(s.Seat)
 			}
 		}
@@ -75,17 +75,16 @@ func ClashesAmong(statements []*Statement) (c Clashes) {
 
 // Most returns as many of some seats as can count together.
 func (c *Clashes) Most(seats roster.Set) roster.Set {
-	if *c == (Clashes{}) {
+	if seats == 0 || *c == (Clashes{}) {
 		return seats
 	}
-	for rest := seats; rest != 0; rest &= rest - 1 {
-		if seat := bits.TrailingZeros(uint(rest)); c[seat]&seats != 0 {
-			with, without := c.Most(seats&^c[seat]), c.Most(seats.Without(seat))
-			if with.Len() >= without.Len() {
-				return with
-			}
+	first := bits.TrailingZeros(uint(seats))
+	rivals, rest := c[first], seats.Without(first)
+	most := c.Most(rest &^ rivals).With(first)
+	if rest&rivals != 0 {
+		if without := c.Most(rest); without.Len() > most.Len() {
 			return without
 		}
 	}
-	return seats
+	return most
 }

@@ -12,4 +12,4 @@
 
 **The cost.** Up to 9 bytes in each statement for each seat that has ever rejoined. Mirrors and relays of 344c211f reject such statements, so they must be upgraded before the amendment. Its clients accept them, and do not gain the protection.
 
-**The test.** `TestAttackWithTheStatementsOfAReplacedProcess` and `TestReadsGoOnBesideLiarsWhoKeepRejoining`, in internal/lab/sim, whose storms now also read from keys that run twice. `TestAProcessThatHasSignedItsOwnReplacementAnswersNoReader`, in internal/core/signer. Nine vectors, for all three verifiers, and two rules of spec/lives.
+**The test.** `TestAttackWithTheStatementsOfAReplacedProcess` and `TestReadsGoOnBesideLiarsWhoKeepRejoining`, in internal/lab/sim, whose storms now also read from keys that run twice. `TestAProcessThatHasSignedItsOwnReplacementAnswersNoReader`, in internal/core/signer. Eleven vectors, for all three verifiers, and two rules of spec/lives.

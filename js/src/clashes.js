@@ -2,17 +2,12 @@
 
 /** @typedef {{seat: number, asks: number, exceptions: {ask: number, position: number, version: number}[]}} Statement */
 
-/** @type {WeakMap<Statement[], [number, number][]>} */
-const found = new WeakMap(); // All the items of an answer share its statements.
-
 /**
  * Returns the pairs of seats of which one's statement shows that the other's author has been replaced.
  * @param {Statement[]} statements
  * @returns {[number, number][]}
  */
 export function clashesAmong(statements) {
-  const known = found.get(statements);
-  if (known) return known;
   const said = statements.map(({ seat, asks, exceptions }) => ({
     seat, holders: new Map(exceptions.filter((e) => e.ask === asks).map((e) => [e.position, e.version])),
   }));
@@ -23,7 +18,6 @@ export function clashesAmong(statements) {
       if (other.seat !== seat && (other.holders.get(seat) ?? 0) > (holders.get(seat) ?? 0)) clashes.push([seat, other.seat]);
     }
   }
-  found.set(statements, clashes);
   return clashes;
 }
 
