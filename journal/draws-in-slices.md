@@ -31,3 +31,4 @@
 | 4 | The tester's script: claims of 4 kB | 2,640 to 3,796 MiB | 1,446 MiB |
 | 4 | 61,496 of those, after 344c211f had been killed ten times in that draw | killed at 2,048 MiB | 1,262 MiB, and every claimant was told |
 | 4* | 325,292 envelopes of almost 2,000 bytes | | 2,448 MiB, where the check asks for 4,336 |
+| 13* | 45,836 of the largest records, with eight signatures, of the 50,000 that fit | | 1,421 MiB, and every claimant was told |
