@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"slices"
 	"time"
 
 	"github.com/ark-registry/ark/internal/core/executor"
@@ -34,6 +33,9 @@ const (
 	// sentInATurn is how many answers one client is sent before the next has its turn, and owedEvery is the time
 	// between two looks for room.
 	sentInATurn, owedEvery = 32, 4 * time.Millisecond
+	// linesInAPause is for how many lines that time grows by as much again, or a mob that does not read could keep the
+	// loop busy with looking.
+	linesInAPause = 2000
 )
 
 // A debt is an answer that has fallen due and has not been sent. It refers to no item, so it keeps no bundle in memory.
@@ -146,27 +148,24 @@ func (ac *Controller) payDebts() {
 	if ac.releaseEchoes(); len(o.turns) == 0 || !ac.world.Reached(o.lookAt) {
 		return
 	}
-	// A client that is passed over keeps its place. When a link that many share has room for a few, those that were
-	// served last are then the last again.
-	paid := 0
-	for before := -1; paid > before && paid < notifier.ShownAtOnce; {
-		var served []Client
-		before = paid
-		o.turns = slices.DeleteFunc(o.turns, func(c Client) bool {
-			count := 0
-			if paid < notifier.ShownAtOnce {
-				count = ac.payLine(o.lines[c])
-			}
-			if paid += count; len(*o.lines[c]) == 0 {
-				delete(o.lines, c)
-			} else if count > 0 {
-				served = append(served, c)
-			}
-			return count > 0
-		})
-		o.turns = append(o.turns, served...)
+	// A client that is passed over is not looked at again, and keeps its place. So when a link that many share has room
+	// for a few, those that were served last are the last next time.
+	turns := o.turns
+	o.turns = make([]Client, 0, len(turns))
+	for paid := 0; len(turns) > 0 && paid < notifier.ShownAtOnce; turns = turns[1:] {
+		c := turns[0]
+		count := ac.payLine(o.lines[c])
+		switch paid += count; {
+		case len(*o.lines[c]) == 0:
+			delete(o.lines, c)
+		case count == 0:
+			o.turns = append(o.turns, c)
+		default:
+			turns = append(turns, c)
+		}
 	}
-	if o.lookAt = ac.world.Now + owedEvery; len(o.turns) > 0 {
+	o.turns = append(o.turns, turns...)
+	if o.lookAt = ac.world.Now + owedEvery + time.Duration(len(o.turns)/linesInAPause)*owedEvery; len(o.turns) > 0 {
 		ac.world.Reached(o.lookAt)
 	}
 }

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"testing"
+	"time"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/core/notifier"
@@ -10,10 +11,10 @@ import (
 )
 
 // A slowClient has room for so many more outcomes.
-type slowClient struct{ room, outcomes, refusals int }
+type slowClient struct{ room, outcomes, refusals, looks int }
 
 func (c *slowClient) Source() Source   { return c }
-func (c *slowClient) IsBackedUp() bool { return c.outcomes >= c.room }
+func (c *slowClient) IsBackedUp() bool { c.looks++; return c.outcomes >= c.room }
 func (c *slowClient) Send(m wire.Message) {
 	if _, isOutcome := m.(*wire.Outcome); isOutcome {
 		c.outcomes++
@@ -24,9 +25,7 @@ func (c *slowClient) Send(m wire.Message) {
 
 // fallDue has so many of a client's writes fall due, each with a record of the largest data.
 func (r *rig) fallDue(c Client, count int) {
-	large := r.Claim("large").Next()
-	large.Data = make([]byte, record.MaxData)
-	update, _ := large.With(nil)
+	update, _ := record.Content{Name: "large.ark", Version: 1, Owner: record.Sole(r.Owner.Public()), Data: make([]byte, record.MaxData)}.With(nil)
 	for range count {
 		t := &ticket{client: c, digest: update.Digest()}
 		r.controller.deliver(t, &notifier.Request{Slot: update.Slot()}, &wire.Outcome{Certified: &cert.Certified{Record: update}})
@@ -55,6 +54,22 @@ func TestAClientThatDoesNotReadHoldsUpNobodyAndKeepsLittle(t *testing.T) {
 	}
 	if deaf.refusals != mostDebts || o.keptBytes != 0 || o.places.used != 0 || len(o.lines)+len(o.turns) != 0 {
 		t.Errorf("in the end %d writes are refused, and %d bytes and %d places are still held", deaf.refusals, o.keptBytes, o.places.used)
+	}
+}
+
+func TestAMobThatDoesNotReadTakesLittleOfTheLoop(t *testing.T) {
+	r, reader, mob := newRig(t), new(slowClient), make([]slowClient, 16_000)
+	for i := range mob {
+		r.fallDue(&mob[i], 1)
+	}
+	r.fallDue(reader, 10_000)
+	reader.room, mob[0].looks = 10_000, 0
+	for range 1000 {
+		r.Pass(time.Millisecond)
+		r.controller.Tick()
+	}
+	if looks := len(mob) * mob[0].looks; looks > 500_000 || reader.outcomes != reader.room {
+		t.Errorf("a second takes %d looks for room, and a client that reads is sent %d outcomes", looks, reader.outcomes)
 	}
 }
 
