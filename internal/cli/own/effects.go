@@ -3,6 +3,8 @@ package own
 import (
 	"context"
 	"errors"
+	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -119,6 +121,9 @@ func (w *writer) foresee(ctx context.Context, from *record.Record, data []byte) 
 		return f, err
 	}
 	f.Effect = zone.Compare(before, after, managed != nil)
+	if managed != nil {
+		f.Futile = append(f.Futile, unreadableFor(managed.Name, from, data)...)
+	}
 	// A name's own manager has the records that the name had, so to dismiss it takes the site down.
 	manager, successor := before.Inclusion.Manager(), after.Inclusion.Manager()
 	dropsOwn := managed == nil && manager != nil && successor != manager && zone.IsDedicated(manager, from)
@@ -131,6 +136,30 @@ func (w *writer) foresee(ctx context.Context, from *record.Record, data []byte) 
 	}
 	f.warnings = append(f.warnings, inertIn(after)...)
 	return f, nil
+}
+
+var lineNumber = regexp.MustCompile(`^line \d+: `)
+
+// unreadableFor explains the new lines of a manager's text that count only in the manager's own name, such as one for a
+// whole host under that.
+func unreadableFor(name string, manager *record.Record, data []byte) (lines []string) {
+	faults := func(text []byte) []string {
+		all := linesOf(zone.Check(name, text))
+		for i, line := range all {
+			all[i] = lineNumber.ReplaceAllString(line, "")
+		}
+		if include, found := zone.IncludeOf(manager.Name, text); found {
+			all = append(all, fmt.Sprintf("%q does nothing in a name that is itself included", include))
+		}
+		return all
+	}
+	old := faults(manager.Data)
+	for _, fault := range faults(data) {
+		if !slices.Contains(old, fault) {
+			lines = append(lines, fmt.Sprintf("%s has the records of %s, and %s", manager.Name, name, fault))
+		}
+	}
+	return lines
 }
 
 // inertIn explains the lines of a name that have lapsed.

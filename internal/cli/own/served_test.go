@@ -168,6 +168,9 @@ func TestAnEverydayEditThatTheNameItselfWouldHideIsRefused(t *testing.T) {
 	u.Want(exit.OK, "appoint", "shop", "shop-records")
 	wantSaid(t, u.Want(exit.OK, protectShop(u)...), "win over the manager's")
 	wantSaid(t, u.Want(exit.Usage, "add", "shop-records", "@ A 192.0.2.2"), "the records in shop.ark itself win")
+	wantSaid(t, u.Want(exit.Usage, "add", "shop-records", "www.shop-records.ark. A 192.0.2.2"), "is not shop.ark. or a name under it")
+	u.Want(exit.OK, "claim", "plan")
+	wantSaid(t, u.Want(exit.Usage, "appoint", "shop-records", "plan"), "does nothing")
 	v.wantRecords("@ A 192.0.2.1")
 }
 

@@ -122,17 +122,18 @@ func besideASecondShard(t *testing.T, deaf *atomic.Bool) *registrar {
 	})
 }
 
-// besideASilentShard returns a gateway that has read both feeds, and then hears nothing from shard 1 until deaf is cleared.
+// besideASilentShard returns a gateway that has read both feeds, and then hears nothing from shard 1 until deaf is
+// cleared. Its commands give up soon.
 func besideASilentShard(t *testing.T) (*registrar, *atomic.Bool) {
 	t.Parallel()
 	deaf := new(atomic.Bool)
 	r := besideASecondShard(t, deaf)
-	r.restart(func() { r.cfg.Timeout = 5 * time.Second })
 	t.Cleanup(func() { deaf.Store(false) })
 	for _, name := range []string{healthy, cutOff, "blog.ark"} {
 		must(r.reader.Claim(t.Context(), name, record.Sole(r.cfg.Key.Public()), nil, r.cfg.Key))
 	}
 	r.want(1000, domain("delete", "blog.ark", ""))
+	r.restart(func() { r.cfg.Timeout = 5 * time.Second })
 	deaf.Store(true)
 	return r, deaf
 }
@@ -155,9 +156,10 @@ func TestAShardThatGoesDownPutsOffOnlyTheDeletesInAnother(t *testing.T) {
 		t.Errorf("the reply says %q", said)
 	}
 	r.wantVersion(healthy, 1)
+	r.restart(func() { r.cfg.Timeout = time.Minute })
 	r.want(1000, domain("update", healthy, add(servers("a.example.net"))))
 	deaf.Store(false)
-	r.restart(func() { r.cfg.Timeout, r.cfg.Client = time.Minute, r.cluster.Client() })
+	r.restart(func() { r.cfg.Client = r.cluster.Client() })
 	r.want(1000, domain("delete", healthy, ""))
 }
 
