@@ -22,4 +22,8 @@
 
 Votes read from the archive until the next base. After a rescue the history is downloaded although the archive has it.
 
-CHECK13
+## A check on real processes
+
+All 13 operators were wiped in turn, onto data disks of 37 MB with a history of 41 MB, and each started from a base and copied the history to an archive, in 5 to 9 s. Five then lost their data disks, and the registry was rescued. Two of those applied the plan with copies of the ledger, and three fetched it. A write was saved 4 s after the start, all 13 were live after 7 s, and each one's directories passed an audit. No file was set aside.
+
+That is one run, on seven shared cores. The run before it found that `ark rescue apply` refused the operator's own archive as a `--ledger`.
