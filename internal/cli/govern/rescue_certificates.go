@@ -16,6 +16,7 @@ import (
 	"github.com/ark-registry/ark/internal/cli/certfile"
 	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/internal/cli/shell"
+	"github.com/ark-registry/ark/internal/store/disk"
 )
 
 func (a *App) rescueCertificatesCommand() *cobra.Command {
@@ -52,7 +53,7 @@ func (a *App) copyCertificates(out string) error {
 	if len(all) == 0 && unread == nil {
 		return exit.Errorf(exit.Usage, "%s has no certificates. Give the --home with which the names were written.", a.RegistryPath(v))
 	}
-	if err := os.Mkdir(out, 0o755); err != nil {
+	if err := cmp.Or(os.Mkdir(out, 0o755), disk.SyncDir(filepath.Dir(filepath.Clean(out)))); err != nil {
 		return shell.ExplainExists(err)
 	}
 	copied := 0

@@ -3,11 +3,11 @@ package home
 import (
 	"fmt"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 
+	"github.com/ark-registry/ark/internal/store/files"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -46,7 +46,7 @@ func (h *Home) LabelsToShow() Labels {
 
 // WriteLabels replaces the home's labels.
 func (h *Home) WriteLabels(labels Labels) error {
-	if err := os.MkdirAll(h.Dir, 0o700); err != nil {
+	if err := files.MakeDir(h.Dir); err != nil {
 		return err
 	}
 	var text []byte

@@ -43,7 +43,7 @@ func rootPath(dir string) string { return filepath.Join(dir, "root.pem") }
 // RemoveAuthority deletes the authority in a directory, and the directory too unless it has other files.
 func RemoveAuthority(dir string) error {
 	for _, path := range []string{KeyPath(dir), rootPath(dir)} {
-		if err := os.Remove(path); err != nil && !errors.Is(err, os.ErrNotExist) {
+		if err := files.Remove(path); err != nil {
 			return err
 		}
 	}

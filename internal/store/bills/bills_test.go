@@ -38,9 +38,11 @@ func TestTagsBeyondTheLimitCountAsThePublic(t *testing.T) {
 func TestABundleWithoutTagsCountsOnlyFromRevision3(t *testing.T) {
 	var s Sheet
 	b := &wire.Bundle{Priced: true, Envelopes: []seal.Envelope{make([]byte, 1000)}}
-	s.Enter(b, 0, roster.Revision2)
-	if s.Win(b, 0, roster.Revision2); !s.IsEmpty() {
-		t.Error("an upgraded operator would turn its last blocks into another state than it has signed")
+	for _, revision := range []int{roster.Revision1, roster.Revision2} {
+		s.Enter(b, 0, revision)
+		if s.Win(b, 0, revision); !s.IsEmpty() {
+			t.Errorf("under revision %d, an upgraded operator would turn its last blocks into another state than it has signed", revision)
+		}
 	}
 	s.Enter(b, 0, roster.Revision3)
 	if s.Win(b, 0, roster.Revision3); !reflect.DeepEqual(s.Seats[0], []Line{{Units: 1, Won: 1}}) {
