@@ -134,6 +134,7 @@ func (h *Home) KeepRead(v *cert.Verifier, certified *cert.Certified) (err error)
 	} else if isKept { // A rescue has lost the record that is kept for this version, so it has to be set aside.
 		_, err = h.KeepCertificate(v, certified)
 	} else if _, isSame := has(file); !isSame {
+		defer h.noteRecent(v, keptFile{r.Name, file}) // A rescue cannot keep the next version without this one.
 		err = h.WriteCertificate(v, r.Name, file, cert.File{Certificates: []*cert.Certified{certified}})
 	}
 	if err != nil {

@@ -3,11 +3,13 @@ package home
 import (
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/lab/inproc"
+	"github.com/ark-registry/ark/record"
 )
 
 // large-home-hands-in-at-random. The command that hands in is seldom the one that has saved the writes.
@@ -30,5 +32,26 @@ func TestALaterRunKnowsWhichCertificatesWereStoredLast(t *testing.T) {
 		if info, _ := list.Info(); info.Size() > recentBytes+100 {
 			t.Errorf("%s has %d bytes", list.Name(), info.Size())
 		}
+	}
+}
+
+// read-certificate-is-not-handed-in
+func TestTheVersionThatAWriteFollowsIsAmongTheRecentCertificates(t *testing.T) {
+	c, key := inproc.Start(t, inproc.Options{}).Client(), record.GenerateKey()
+	claim, err := c.Claim(t.Context(), "shop.ark", record.Sole(key.Public()), nil, key)
+	if err != nil {
+		t.Fatal(err)
+	}
+	update, err := c.Set(t.Context(), claim.Certified.Record, []byte("; next"), key)
+	if err != nil {
+		t.Fatal(err)
+	}
+	h, v := &Home{Dir: t.TempDir()}, c.Verifier()
+	readErr := h.KeepRead(v, claim.Certified)
+	if _, err := h.KeepCertificate(v, update.Certified); err != nil || readErr != nil {
+		t.Fatal(err, readErr)
+	}
+	if recent := h.recentFiles(v); !slices.Equal(recent, []keptFile{{"shop.ark", CertificateFile(2)}, {"shop.ark", readFile(1)}}) {
+		t.Errorf("the recent files are %v", recent)
 	}
 }
