@@ -8,10 +8,10 @@
 
 **The cause.** Files were recognised by a prefix, or by a `Sscanf` that ignores what follows.
 
-**The fix.** Each package tests whole names, and `ledger.IsFile` lists a ledger's. Every listing and every removal of a directory was read. That also changed the home's `heard-*.rosters`, the old files of use, `init --import`, the index of keys, the copy of `ark audit --follow`, and `ark browse --uninstall`, of which the last three removed whole directories.
+**The fix.** Each package tests whole names, and `ledger.IsFile` lists a ledger's. Every listing and every removal of a directory was read. That also changed the home's `heard-*.rosters`, the old files of use, `init --import`, `ark renew`, the index of keys, the copy of `ark audit --follow`, and `ark browse --uninstall`, of which the last three removed whole directories.
 
 **The cost.** None.
 
-**What is left.** `ark renew` takes every `*.cert` in a name's directory of the home for a certificate to renew, and an operator every warrant in its directory `relays`. People put files in both on purpose.
+**What is left.** An operator renews every warrant in its directory `relays`, where administrators put them on purpose. A hand-in for a rescue still sends every `*.cert` of a name, which can only save a write.
 
-**The test.** `TestALedgerNeitherReadsNorRemovesAnAdministratorsFiles` in internal/store/ledger, `TestAUsersCopyIsNoPartOfTheMemory` in internal/store/heard, and `TestAnIndexThatIsGivenUpLeavesOnlyAnAdministratorsFiles` in internal/store/keyindex.
+**The test.** `TestALedgerNeitherReadsNorRemovesAnAdministratorsFiles` in internal/store/ledger, `TestAUsersCopyIsNoPartOfTheMemory` in internal/store/heard, `TestRenewingAHomeLeavesAUsersCopyOfACertificateAlone` in internal/cli/read, and `TestAnIndexThatIsGivenUpLeavesOnlyAnAdministratorsFiles` in internal/store/keyindex.

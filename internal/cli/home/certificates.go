@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -26,6 +27,11 @@ func readFile(version uint64) string { return fmt.Sprint(version, readSuffix) }
 func setAsideFile(version uint64, digest record.Digest) string {
 	return fmt.Sprintf("%d.%.16s.cert", version, digest)
 }
+
+var certificateName = regexp.MustCompile(`^[0-9]+(\.read|\.[0-9a-f]{16})?\.cert$`)
+
+// IsCertificateFile reports whether a file of a name's has one of those three kinds of name, and so is no user's copy.
+func IsCertificateFile(file string) bool { return certificateName.MatchString(file) }
 
 // ReadCertificate reads one of a name's files of certificates, and verifies nothing in it.
 func (h *Home) ReadCertificate(v *cert.Verifier, name, file string) (cert.File, error) {

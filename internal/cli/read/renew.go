@@ -129,7 +129,12 @@ func (r *renewal) home(ctx context.Context) {
 		all.Go(func() error {
 			var paths []string
 			for _, file := range found[name] {
-				paths = append(paths, store.Path(name, file))
+				if home.IsCertificateFile(file) {
+					paths = append(paths, store.Path(name, file))
+				}
+			}
+			if len(paths) == 0 {
+				return nil
 			}
 			if part.name(ctx, paths); exit.Of(errors.Join(part.failures...)) == exit.Unavailable {
 				unanswered.Add(1)
