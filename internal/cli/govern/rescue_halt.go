@@ -128,7 +128,9 @@ func (a *App) collect(ctx context.Context, shards []*halted, wait time.Duration)
 		ctx, cancel := context.WithTimeout(ctx, wait)
 		defer cancel()
 		a.Notef("Halted. Taking the certificates that clients hand in at %s, for %v.", h.Listen, wait)
-		collecting.Go(func() { h.collected, h.err = rescue.Collect(ctx, listener, h.data, h.Registry, h.PrivateKey, h.survey, l) })
+		collecting.Go(func() {
+			h.collected, h.err = rescue.Collect(ctx, listener, h.data, h.Registry, h.PrivateKey, h.survey, l)
+		})
 	}
 	collecting.Wait()
 }
