@@ -34,6 +34,20 @@ export function canSign(key) {
 // In PKCS #8, an Ed25519 key is these bytes and then its seed (RFC 8410).
 const PKCS8 = '302e020100300506032b657004220420';
 
+const KEY_FILE = /-----BEGIN PRIVATE KEY-----(.*?)-----END[^-]*-*(?:\s*[Pp]ublic [Kk]ey:\s*(ark1\w*))?/s;
+
+// The files that people take for their key, each with what to do instead.
+const OTHER_FILES = [
+  [KEY_FILE, 'that is damaged, or is not a private key such as this page or “ark keygen” makes'],
+  [/-----(BEGIN|END) (PRIVATE KEY|AGE ENCRYPTED FILE)-----/, 'the key is cut off: its file must have a BEGIN line and an END line. Use another copy'],
+  [/-----BEGIN OPENSSH PRIVATE KEY-----/, 'that is an SSH key, which only the “ark” command can use'],
+  [/-----BEGIN ENCRYPTED PRIVATE KEY-----|Proc-Type: 4,ENCRYPTED/, 'that key is encrypted as OpenSSL does it. Decrypt it first, with “openssl pkey”'],
+  [/^\s*(ark\/key\/1 |ark1|ssh-|-----BEGIN PUBLIC KEY-----)/, 'that is a public key, which cannot sign. Open the private key, whose file does not end in .pub'],
+];
+
+/** Reports whether readKeyFile would notice a changed character in a file. */
+export const isCheckable = (text) => isEncrypted(text) || text.match(KEY_FILE)?.[2]?.length >= 12;
+
 export const isEncrypted = (text) => text.includes('-----BEGIN AGE ENCRYPTED FILE-----');
 
 /**
@@ -60,10 +74,10 @@ export async function newKeyFile(passphrase = '') {
  */
 export async function readKeyFile(text, passphrase = '') {
   const plain = isEncrypted(text) ? await decrypt(text, passphrase) : text;
-  const [isPEM, wrapped = '', noted = ''] = plain.match(/-----BEGIN PRIVATE KEY-----(.*?)-----END[^-]*-*(?:\s*[Pp]ublic [Kk]ey:\s*(ark1\w*))?/s) ?? [];
+  const [, wrapped = '', noted = ''] = plain.match(KEY_FILE) ?? [];
   const body = wrapped.replace(/\s/g, '');
   const der = /^[A-Za-z0-9+/]{64}$/.test(body) ? hex(base64.decode(body)) : '';
-  if (!der.startsWith(PKCS8)) throw new Error(`that is ${isPEM ? 'damaged, or is ' : ''}not a private key such as this page or “ark keygen” makes`);
+  if (!der.startsWith(PKCS8)) throw new Error(OTHER_FILES.find(([pattern]) => pattern.test(plain))?.[1] ?? 'that is not a private key such as this page or “ark keygen” makes');
   const seed = unhex(der.slice(PKCS8.length));
   const publicKey = hex(ed25519.getPublicKey(seed));
   // Any 32 bytes are a key, so only the line after the block can show a slip. Other programs write none, and mail may wrap it.
@@ -86,8 +100,10 @@ function signUniquely(message, seed) {
 
 async function decrypt(text, passphrase) {
   const decrypter = new Decrypter();
-  decrypter.addPassphrase(passphrase);
+  // One keyboard types an accented letter as one character, and another as two. The file has it as it was typed then.
+  for (const form of new Set([passphrase, passphrase.normalize('NFC'), passphrase.normalize('NFD')])) decrypter.addPassphrase(form);
   const [block = ''] = text.match(/-----BEGIN AGE ENCRYPTED FILE-----.*?-----END AGE ENCRYPTED FILE-----/s) ?? []; // People add notes around it.
+  if (!block) return text; // It is cut off, which no passphrase mends.
   try {
     return await decrypter.decrypt(armor.decode(block), 'text');
   } catch (cause) {

@@ -4,6 +4,7 @@ import { exactText, listedPin, references } from '../owner/references.js';
 import { hex } from '../src/codec.js';
 import { ask } from './dialog.js';
 import { download, h, verdict } from './dom.js';
+import { showDoubts, showEffect, showGivenAway } from './effects.js';
 import { showChanges, showOwner } from './record.js';
 import { sameOwner } from './sent.js';
 import { count, unicode } from './text.js';
@@ -41,20 +42,22 @@ function showHandover({ previous, next }) {
 
 /**
  * Shows what a draft would do, and returns whether to go on. `signers` is the number of open keys that would sign.
- * @type {(draft: Draft, signers: number) => Promise<boolean>}
+ * @type {(draft: Draft, signers: number, role: import('./dedicated.js').Role, forecast: import('./effects.js').Forecast) => Promise<boolean>}
  */
-export function askToSign(draft, signers) {
+export function askToSign(draft, signers, role, { futile, warnings }) {
   const { previous, next } = draft;
   const handover = showHandover(draft);
+  const effects = [...[...futile, ...warnings].map(showEffect), ...(handover.length > 0 ? showGivenAway(role, next.owner.keys.length === 0) : showDoubts(role))];
   const contents = [
     h('p', `It would be version ${next.version}. Compare this fingerprint with the other signers by another channel:`),
     h('p', h('code', draft.fingerprint)),
     showChanges(exactText(previous), exactText(next)),
     ...hiddenChanges(draft).map((words) => h('p.warn', words)),
+    ...effects,
     ...handover,
   ];
   const yes = signers === 0 ? 'Save it' : signers >= draft.lacks ? 'Sign and save it' : 'Sign it';
-  return ask(`A draft for ${unicode(next.name)}`, contents, yes, handover.length > 0 ? 'bad' : 'good');
+  return ask(`A draft for ${unicode(next.name)}`, contents, yes, handover.length > 0 ? 'bad' : effects.length > 0 ? 'warn' : 'good');
 }
 
 /** @type {(draft: Draft) => HTMLElement} */

@@ -15,14 +15,31 @@ const items = new WeakMap(); // the element of each record's row
 
 export const editedText = () => (rows ? toText(rows, domain) : $('data').value);
 
+const setupFields = () => [...$('setup').querySelectorAll('input')];
+
+/** Returns what has been typed under “Set up a site and mail”, and is not among the records yet. */
+export const typedSetup = () => setupFields().map(({ value }) => value.trim()).filter(Boolean);
+
+/** `name` is the one under which the text's hosts lie. For a manager's text, that is the name which it manages. */
 export function startEditing(name, text) {
-  if (name !== domain) for (const field of $('setup').querySelectorAll('input')) field.value = '';
+  for (const field of setupFields()) field.value = '';
+  $('setup-problem').textContent = '';
   [domain, advised] = [name, null];
   show(text);
 }
 
-/** Says what is wrong beside each row that has been changed, and returns whether all are sound. The focus goes to the first that is not. */
+/** Changes the name under which the hosts lie, and keeps what has been typed. */
+export function setDomain(name) {
+  if (name !== domain) advised = null;
+  domain = name;
+}
+
+/**
+ * Fills in the records of a setup that has been typed. It then says what is wrong beside each row that has been changed, and returns
+ * whether all are sound. The focus goes to the first that is not.
+ */
 export function checkRows() {
+  if (typedSetup().length > 0 && !setUp()) return false;
   const wrong = (rows ?? []).filter((row) => row.type).map(checkRow).filter(Boolean);
   wrong[0]?.focus();
   return wrong.length === 0;
@@ -106,20 +123,24 @@ $('add-row').onclick = () => {
   $('rows').lastChild.firstChild.focus();
 };
 
+/** Returns whether the answers could be used. */
 function setUp() {
-  $('setup-problem').textContent = '';
   try {
-    show(withSetup(domain, editedText(), { site: $('setup-site').value, mail: $('setup-mail').value, sender: $('setup-sender').value }));
+    startEditing(domain, withSetup(domain, editedText(), { site: $('setup-site').value, mail: $('setup-mail').value, sender: $('setup-sender').value }));
     $('setup').open = false;
     $('review-edit').focus();
+    return true;
   } catch (error) {
+    $('setup').open = true;
     $('setup-problem').textContent = sentence(error.message);
+    $('setup-problem').scrollIntoView({ block: 'nearest' });
+    return false;
   }
 }
 
-$('set-up').onclick = setUp;
+$('set-up').addEventListener('click', setUp);
 
-// Enter would otherwise review the records without what has just been typed.
+// Enter would otherwise go straight to the review.
 $('setup').onkeydown = (event) => {
   if (event.key !== 'Enter' || !event.target.matches('input')) return;
   event.preventDefault();

@@ -4,6 +4,7 @@
 import { checksummed } from '../owner/index.js';
 import { tagged, verifySignature } from '../src/codec.js';
 import { isName } from '../src/record.js';
+import { noteVerified, withRole } from './dedicated.js';
 import { $, button, h } from './dom.js';
 import { keysHeld } from './standing.js';
 import { unicode } from './text.js';
@@ -16,7 +17,7 @@ const MAX_PAGES = 16;
 const TIMEOUT_MS = 10_000;
 
 /** @typedef {{publicKey: string}} Key */
-/** @typedef {{name: string, version: number, owner: {threshold: number, keys: string[]}, raw: Uint8Array, shares: {signature: Uint8Array}[]}} Verified */
+/** @typedef {import('./history.js').Version & {raw: Uint8Array, shares: {signature: Uint8Array}[]}} Verified */
 /** @typedef {{key: string, given: boolean, after: string}} Place where the next page of one of a key's two lists begins */
 /**
  * @typedef {object} Registry
@@ -34,7 +35,7 @@ export class FoundNames {
   #places = [];
   /** @type {{name: string, given: boolean}[]} listed by the mirror, and not looked up yet */
   #waiting = [];
-  /** @type {Map<string, {row: HTMLElement, given: boolean}>} */
+  /** @type {Map<string, {row: HTMLElement, given: boolean, state: string}>} */
   #rows = new Map();
   /** @type {Set<string>} the names that have had a row here or in the browser's own list, and get no further one */
   #seen = new Set();
@@ -80,7 +81,7 @@ export class FoundNames {
     for (const [i, [name, was]] of shown.entries()) {
       const record = records?.[i];
       if (this.#rows.get(name) !== was) continue;
-      if (!records) /** @type {HTMLElement} */ (was.row.querySelector('small')).textContent = 'may have changed since';
+      if (!records) was.state = 'may have changed since';
       else if (!record || keysHeld(record, this.keys) === 0) this.drop(name);
       else this.#add(record, was.given);
     }
@@ -106,6 +107,7 @@ export class FoundNames {
       this.drop(name);
       this.#seen.add(name);
     }
+    for (const [name, { row, state }] of this.#rows) /** @type {HTMLElement} */ (row.querySelector('small')).textContent = withRole(name, state);
     element('found').hidden = this.#rows.size === 0;
     element('find-more').hidden = this.#busy || this.#places.length + this.#waiting.length === 0;
     element('find-more').textContent = this.#failed ? 'Ask the mirror again' : 'Find more names';
@@ -171,9 +173,9 @@ export class FoundNames {
     const state = signed ? `version ${version}` : given ? 'given to your key' : 'last signed by another key';
     const known = this.#rows.get(name)?.row; // It stays in its place, and keeps the keyboard's focus.
     const row = known ?? Object.assign(h('li', button('button.choose', [h('bdi', unicode(name)), h('small')], () => this.choose(name))), { title: name });
-    /** @type {HTMLElement} */ (row.querySelector('small')).textContent = state;
+    if (!given) noteVerified(record); // A stranger's gift must not make one of the owner's names its manager.
     this.#seen.add(name);
-    this.#rows.set(name, { row, given });
+    this.#rows.set(name, { row, given, state });
     if (!known) element('found-names').append(row);
   }
 }

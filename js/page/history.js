@@ -9,6 +9,7 @@ import { count, short } from './text.js';
 const AT_FIRST = 10; // versions
 const DATES_MS = 5000;
 const LIMIT_MS = 60_000; // a page may take long on a slow link
+const WALK_MS = 30_000;
 
 /** @typedef {import('../types/index.d.ts').NameRecord} Version */
 /** @typedef {import('../owner/index.js').Client & {verifier: import('../src/index.js').Verifier & {id: string}}} Registry */
@@ -38,6 +39,18 @@ export function versionsBefore(registry, later, most) {
     return chain.slice(1);
   }
   return registry.read(`names/${later.name}/history/${later.version - 1}/${later.prev}`, accept, { body: undefined, limitMS: LIMIT_MS });
+}
+
+/**
+ * Returns a versionsBefore for one walk through a history, which throws once that has gone on for too long.
+ * @type {(registry: Registry) => (later: Version) => Promise<Version[]>}
+ */
+export function pagesBefore(registry) {
+  const began = Date.now();
+  return (later) => {
+    if (Date.now() - began > WALK_MS) throw new Error(`the history of ${later.name} is too long to read here`);
+    return versionsBefore(registry, later, Infinity);
+  };
 }
 
 /**

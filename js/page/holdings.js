@@ -23,7 +23,7 @@ export class Holdings {
 
   /**
    * Returns {name, version, owner, claims} for each name in which one of the keys has a share. `claims` has the records, in base64, that
-   * were sent for it and have no known outcome. A name that has any has version 0, and their owner.
+   * were sent for it and have no known outcome. A name that has any has version 0, and their owner. See noteLater for `later`.
    */
   of(keys) {
     const entries = new Map();
@@ -35,8 +35,8 @@ export class Holdings {
   }
 
   /** Adds a note, and returns a function that takes it back. */
-  remember({ name, version, owner, claims }) {
-    const note = { name, version, owner, claims };
+  remember({ name, version, owner, claims, later }) {
+    const note = { name, version, owner, claims, later };
     this.#notes.add(note);
     return () => this.#notes.delete(note);
   }
@@ -47,6 +47,14 @@ export class Holdings {
     const known = [...keys.map(({ publicKey }) => publicKey), ...outdated.flatMap((note) => note.owner.keys)];
     for (const note of outdated) this.#notes.delete(note);
     if (owner.keys.some((key) => known.includes(key))) this.#notes.add({ name, version, owner });
+  }
+
+  /** Adds to the notes of a version the {version, owner} that a lookup has found since, or takes that out if the owner is the same. */
+  noteLater(name, noted, later, keys) {
+    for (const note of this.#notesOf(keys).filter((each) => each.name === name && each.version === noted)) {
+      const next = { ...note, later: JSON.stringify(later.owner) === JSON.stringify(note.owner) ? undefined : later };
+      if (JSON.stringify(next) !== JSON.stringify(note) && this.#notes.add(next)) this.#notes.delete(note);
+    }
   }
 
   forget(name, keys) {

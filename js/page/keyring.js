@@ -2,9 +2,12 @@
 // cannot sign until the owner has shown, by opening it, that it is saved and that they know its passphrase.
 
 import { checksummed, isEncrypted, newKeyFile, readKeyFile } from '../owner/index.js';
+import { isCheckable } from '../owner/keys.js';
 import { ask } from './dialog.js';
 import { $, button, download, h, mark, verdict } from './dom.js';
 import { visible } from './text.js';
+
+const UNCHECKED = 'This file has no “Public key:” line, so a changed character in it would open another key. Compare the public key above with your .pub file, or with the owner of a name of yours, before you use it.';
 
 export const keys = [];
 
@@ -16,6 +19,9 @@ let chosen = null; // the key that the owner has chosen for new names
 export const keyForClaims = () => chosen ?? keys[0];
 
 let made = null; // {publicKey, notice} for a key that has been made, and that has not been opened yet
+
+let makesSpare = false;
+let sparesMade = 0;
 
 const say = (...what) => $('key-status').replaceChildren(verdict(...what), made?.notice ?? '');
 
@@ -32,7 +38,7 @@ $('make-key').onclick = async () => {
   if (passphrase) await announceWait();
   const { publicKey, text } = await newKeyFile(passphrase);
   $('passphrase').value = '';
-  const file = `${checksummed(publicKey).slice(0, 12)}.key`;
+  const file = `${makesSpare ? `spare-${++sparesMade}-` : ''}${checksummed(publicKey).slice(0, 12)}.key`;
   const protection = passphrase ? 'It is locked with your passphrase.' : 'It has no passphrase, so whoever has the file has its names.';
   const next = `Put ${file} somewhere safe, and make a copy. ${protection} Then ${passphrase ? 'type its passphrase again and ' : ''}open it here, to show that it is saved.`;
   const link = download('Save it again', file, text);
@@ -65,30 +71,34 @@ $('open-key').onchange = async ({ target }) => {
     if (isEncrypted(text) && !passphrase) throw new Error('type the key’s passphrase first, and then open it again');
     if (isEncrypted(text)) await announceWait();
     const key = await readKeyFile(text, passphrase);
-    checkFileName(target.files[0].name, key);
+    const isChecked = checkFileName(target.files[0].name, key) || isCheckable(text);
     if (!keys.some((held) => held.publicKey === key.publicKey)) keys.push({ ...key, label: visible(target.files[0].name) });
     $('passphrase').value = '';
     if (made?.publicKey === key.publicKey) forgetMade();
     show();
+    if (!isChecked) $('key-status').append(h('p.note.warn', UNCHECKED));
   } catch (error) {
     say('bad', 'Not opened', `The file was not used: ${error.message}.`);
   }
   target.value = ''; // so that the same file can be chosen again
 };
 
-/** Some key files have no line to check them by. One that this page has made is named after its key. */
+/** Some key files have no line to check them by. One that this page has made is named after its key. Returns whether this one is. */
 function checkFileName(name, { publicKey }) {
-  if (checksummed(publicKey).startsWith(name.match(/^ark1[a-z2-7]{8}(?=\.key$)/)?.[0] ?? '')) return;
+  const [, start = ''] = name.match(/^(?:spare-\d+-)?(ark1[a-z2-7]{8})\.key$/) ?? [];
+  if (checksummed(publicKey).startsWith(start)) return start !== '';
   throw new Error('it is named after another key than it holds, so it is probably damaged. If only its name is wrong, rename it');
 }
 
-function askForAnother() {
+function askForAnother(isSpare) {
+  makesSpare = isSpare;
   $('key-help').hidden = false;
   $('key-status').replaceChildren(made?.notice ?? '');
   $('open-key').focus();
 }
 
-$('add-spare').onclick = askForAnother;
+$('add-spare').onclick = () => askForAnother(true);
+$('add-key').onclick = () => askForAnother(false);
 
 function showKey(key) {
   if (keys.length === 1) return h('li.good', mark('good'), h('code', checksummed(key.publicKey)));
@@ -97,7 +107,7 @@ function showKey(key) {
 }
 
 function show() {
-  const another = button('button', 'Use another key too', askForAnother);
+  const another = button('button', 'Use another key too', () => askForAnother(false));
   $('keys').replaceChildren(...keys.map(showKey));
   $('key-help').hidden = !made;
   const about = keys.length > 1 ? 'These can sign together. New names go to the one that you choose.' : 'That is your public key, which you can give to anyone.';

@@ -1,10 +1,12 @@
 // The list of an owner's names.
 
+import { noteVerified, withRole } from './dedicated.js';
 import { button, h, update } from './dom.js';
 import { canChange, keysHeld } from './standing.js';
 import { unicode } from './text.js';
 
-/** @typedef {{name: string, version: number, owner: {threshold: number, keys: string[]}, claims?: string[]}} Held */
+/** @typedef {{version: number, owner: {threshold: number, keys: string[]}}} State */
+/** @typedef {State & {name: string, claims?: string[], later?: State}} Held */
 
 export class NameList {
   /**
@@ -44,13 +46,21 @@ export class NameList {
     const listed = this.holdings.of(this.keys).filter(({ version }) => version > 0);
     const records = await client.lookupAll(listed.map(({ name }) => name), { reveal: true });
     this.#newest = new Map(listed.map(({ name, version }, i) => [name, { record: records[i], noted: version }]));
+    for (const [i, { name, version }] of listed.entries()) {
+      const record = records[i];
+      const now = record ?? { version: 0, owner: { threshold: 0, keys: [] } };
+      if (record && record.version >= version) noteVerified(record);
+      // After a reload in an outage, a name that has gone would otherwise look owned again.
+      if (now.version !== version || listed[i].later) this.holdings.noteLater(name, version, { version: now.version, owner: now.owner }, this.keys);
+    }
   }
 
   /**
    * Takes a record that has just been verified.
-   * @param {Held} record
+   * @param {import('./history.js').Version} record
    */
   follow(record) {
+    if (keysHeld(record, this.keys) > 0 || this.holdings.of(this.keys).some(({ name }) => name === record.name)) noteVerified(record);
     this.holdings.follow(record, this.keys);
     this.#newest.delete(record.name);
   }
@@ -70,7 +80,7 @@ export class NameList {
     if (held.version === 0) return 'claim not confirmed';
     const found = this.#newest.get(held.name);
     // After a rescue, the newer of two records need not have the higher version.
-    const now = found && Math.max(found.noted, found.record?.version ?? 0) >= held.version ? found.record : held;
+    const now = found && Math.max(found.noted, found.record?.version ?? 0) >= held.version ? found.record : (held.later ?? held);
     if (!now || keysHeld(now, this.keys) === 0) return 'no longer yours';
     if (this.sent.of(held.name, this.keys).some(({ version }) => version > now.version)) return 'change not confirmed';
     return canChange(now, this.keys) ? `version ${now.version}` : `needs ${now.owner.threshold} keys`;
@@ -79,7 +89,7 @@ export class NameList {
   /** @param {Held} held */
   #row(held) {
     const { name } = held;
-    const choose = button('button.choose', [h('bdi', unicode(name)), h('small', this.stateOf(held))], () => this.choose(name));
+    const choose = button('button.choose', [h('bdi', unicode(name)), h('small', withRole(name, this.stateOf(held)))], () => this.choose(name));
     choose.ariaCurrent = String(name === this.current);
     const forget = button('button.forget', 'Forget', () => {
       // The row may be older than the entry, whose claims must come back whole.
@@ -97,7 +107,7 @@ export class NameList {
    */
   #forgottenRow(held) {
     const undo = button('button.choose.undo', [h('s', h('bdi', unicode(held.name))), h('small', 'Put it back')], () => {
-      this.holdings.remember({ claims: undefined, ...held });
+      this.holdings.remember({ claims: undefined, later: undefined, ...held });
       this.#showAndFocus(held.name);
     });
     return Object.assign(h('li', undo, h('small.forget', 'Forgotten')), { title: held.name });

@@ -8,6 +8,7 @@ import { advise, showUnchecked, showUnserved } from './advice.js';
 import { $, button, h, mark, seat, verdict } from './dom.js';
 import { showHistory } from './history.js';
 import { keys } from './keyring.js';
+import { roleOf, unverifiedRole } from './dedicated.js';
 import { showLapsed, showManager } from './manager.js';
 import { showData, showOwner } from './record.js';
 import { gateway, signs, unbase64 } from './registry.js';
@@ -191,7 +192,13 @@ function facts({ registry, name, tone, found }) {
   showHistory(history, registry, record);
   const unserved = h('div');
   const text = exactText(record);
-  if (text) advise(registry, name, text).then((advice) => advice && unserved.append(...advice.unserved.slice(0, MOST_UNSERVED).map(showUnserved), showUnchecked(name, text, advice.unserved) || ''));
+  if (text) {
+    roleOf(registry, record).catch(() => unverifiedRole(record)).then(async ({ domain, managed }) => {
+      if (managed) unserved.append(h('p', 'These are served as the records of ', h('bdi', unicode(domain)), ', whose manager this name is.'));
+      const advice = await advise(registry, domain, text);
+      if (advice) unserved.append(...advice.unserved.slice(0, MOST_UNSERVED).map(showUnserved), showUnchecked(domain, text, advice.unserved) || '');
+    });
+  }
   const contents = record.owner.keys.length > 0
     ? [h('h3', 'Owner'), showOwner(record), h('h3', `Records, version ${record.version}`), showData(record), unserved, ...(tone === 'good' ? [showLapsed(registry, record), showManager(registry, record)] : [])]
     : h('p', `Its owner released this name in version ${record.version}.`);

@@ -4,36 +4,60 @@ import { includeOf, mergeRecords } from '../owner/include.js';
 import { exactText, isInForce, lapsedServers, listedPin } from '../owner/references.js';
 import { advise, showUnchecked, showUnserved } from './advice.js';
 import { h } from './dom.js';
-import { versionsBefore } from './history.js';
+import { pagesBefore } from './history.js';
 import { showOwner } from './record.js';
 import { unicode, visible } from './text.js';
-
-const LIMIT_MS = 30_000;
 
 /** @typedef {import('./history.js').Version} Version */
 /** @typedef {import('./history.js').Registry} Registry */
 
 /**
- * Returns what shows who would manage a name that had some text, and what would be served.
- * @type {(registry: Registry, domain: string, text: string, include: import('../owner/include.js').Include & {pin: string | null}) => Promise<HTMLElement[]>}
+ * For each $INCLUDE line, the newest version of its name that is known to follow no release. A manager may have thousands, and each
+ * review would otherwise read them all again.
+ * @type {Map<string, number>}
  */
-async function describe(registry, domain, text, include) {
+const unreleasedUpTo = new Map();
+
+/**
+ * Follows the $INCLUDE line of a saved record's text, or of an edit of that text. A line that is new has no pin yet.
+ * @type {(registry: Registry, saved: Version, include: import('../owner/include.js').Include) => Promise<{newest: Version | null, pin: string | null, inForce: boolean}>}
+ */
+async function follow(registry, saved, include) {
+  const line = JSON.stringify(include);
+  const pin = line === JSON.stringify(includeOf(saved.name, exactText(saved))) ? listedPin(saved, include.name) : null;
   const newest = await registry.lookup(include.name);
-  const other = h('bdi', unicode(include.name));
-  const began = Date.now();
-  /** @param {Version} later */
-  function before(later) {
-    if (Date.now() - began > LIMIT_MS) throw new Error('its history is too long to read here');
-    return versionsBefore(registry, later, Infinity);
-  }
-  if (!newest || !(await isInForce(include, newest, before))) {
-    const why = include.pin || (newest && newest.version >= include.since) ? ' has been released, so the line has lapsed.' : ` has no version ${include.since}, and whoever writes that will be the manager.`;
+  const known = unreleasedUpTo.get(line) ?? Infinity;
+  const inForce = await isInForce({ since: newest && known <= newest.version ? known : include.since, pin }, newest, pagesBefore(registry));
+  if (newest && inForce) unreleasedUpTo.set(line, newest.version);
+  return { newest, pin, inForce };
+}
+
+/**
+ * Returns the newest record of a name's manager, or null if it has none in force. The text is that of the saved record, or an edit of it.
+ * @type {(registry: Registry, saved: Version, text?: string) => Promise<Version | null>}
+ */
+export async function managerOf(registry, saved, text = exactText(saved)) {
+  const include = includeOf(saved.name, text);
+  const found = include && (await follow(registry, saved, include));
+  return found?.inForce ? found.newest : null;
+}
+
+/**
+ * Returns what shows who would manage a name that had some text, and what would be served.
+ * @type {(registry: Registry, saved: Version, text: string, include: import('../owner/include.js').Include) => Promise<HTMLElement[]>}
+ */
+async function describe(registry, saved, text, include) {
+  const { newest, pin, inForce } = await follow(registry, saved, include);
+  const [domain, other] = [saved.name, h('bdi', unicode(include.name))];
+  if (!newest || !inForce) {
+    const why = pin || (newest && newest.version >= include.since) ? ' has been released, so the line has lapsed.' : ` has no version ${include.since}, and whoever writes that will be the manager.`;
     return [h('p.warn', 'No records are included: ', other, why)];
   }
+  const lapsed = await lapsedServers(saved, newest, (name) => registry.lookup(name));
   const texts = [text, exactText(newest)];
   const advice = await Promise.all(texts.map((text) => advise(registry, domain, text)));
   const [own, included] = texts.map((text, i) => ({ text, invalid: advice[i]?.unserved.map(({ line }) => line) }));
-  const { served, leftOut } = mergeRecords(domain, own, included);
+  const { served, leftOut } = mergeRecords(domain, own, included, lapsed);
   /** @type {(record: import('../owner/include.js').DNSRecord) => string} */
   const line = ({ host, type, value }) => visible(`${host} ${type} ${value}`);
   return [
@@ -53,12 +77,10 @@ async function describe(registry, domain, text, include) {
  * @type {(registry: Registry, saved: Version, text?: string) => HTMLElement | false}
  */
 export function showManager(registry, saved, text = exactText(saved)) {
-  const domain = saved.name;
-  const include = includeOf(domain, text);
+  const include = includeOf(saved.name, text);
   if (!include) return false;
   const contents = h('div', h('p.note', 'Looking the included name up.'));
-  const isKept = JSON.stringify(include) === JSON.stringify(includeOf(domain, exactText(saved)));
-  describe(registry, domain, text, { ...include, pin: isKept ? listedPin(saved, include.name) : null })
+  describe(registry, saved, text, include)
     .catch((error) => [h('p.warn', `The included name cannot be proven, so what is served is not known: ${error.message}.`)])
     .then((children) => contents.replaceChildren(...children));
   return h('div.manager', h('h3', 'Manager'), contents);

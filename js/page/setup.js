@@ -46,10 +46,13 @@ function mailRows(servers) {
 }
 
 /**
- * The record ends in a soft failure, since a provider may send from servers that the owner has not heard of.
+ * A provider's whole record is taken as it is. One that is made here ends in a soft failure, since a provider may send from servers that
+ * the owner has not heard of.
  * @type {(sender: string) => Row}
  */
 function senderRow(sender) {
+  const [whole] = sender.replace(/"\s+"/g, '').match(/\bv=spf1\s[^"“”]+/i) ?? [];
+  if (whole) return { name: '@', type: 'TXT', value: whole.trim().replace(/\s+/g, ' ') };
   const includes = listOf(sender).map((host) => `include:${wholeHost(host.replace(/^include:/i, '')).slice(0, -1)}`);
   return { name: '@', type: 'TXT', value: ['v=spf1 mx', ...includes, '~all'].join(' ') };
 }
@@ -57,10 +60,25 @@ function senderRow(sender) {
 /** @type {(row: Row) => boolean} */
 const isSPF = ({ type, value }) => type === 'TXT' && /^"?v=spf1\b/i.test(value);
 
+/** @type {(host: string, domain: string) => string} */
+const shortHost = (host, domain) => host.toLowerCase().replace(`${domain}.`, '@').replace(/\.@$/, '');
+
+/**
+ * A site that moves to a server's name leaves its old addresses, or visitors of the bare name would go on reaching the old server.
+ * @type {(rows: Row[], domain: string) => Row[]}
+ */
+function withoutBareAddresses(rows, domain) {
+  const left = rows.filter((row) => !row.type || !replaces({ name: '@', type: 'A', value: '' }, row, domain));
+  const user = left.find(({ type, value }) => ['CNAME', 'MX', 'NS', 'SRV'].includes(type) && shortHost(value.replace(/.*\s/, ''), domain) === '@');
+  if (user && left.length < rows.length) {
+    throw new Error(`the site would leave the address of @, which “${user.name} ${user.type} ${user.value}” needs. Change that record first, or change only the row for www`);
+  }
+  return left;
+}
+
 /** @type {(added: Row, old: Row, domain: string) => boolean} */
 function replaces(added, old, domain) {
-  const host = old.name.toLowerCase().replace(`${domain}.`, '@').replace(/\.@$/, '');
-  if (host !== added.name) return false;
+  if (shortHost(old.name, domain) !== added.name) return false;
   if (isSPF(added)) return isSPF(old);
   return ADDRESSES.includes(added.type) ? ADDRESSES.includes(old.type) : old.type === added.type;
 }
@@ -80,5 +98,7 @@ export function withSetup(domain, text, { site, mail, sender }) {
     const problem = rowProblem(row);
     if (problem) throw new Error(`“${row.value}” cannot be used. ${problem.words.replace(/\.$/, '')}`);
   }
-  return toText([...rows.filter((old) => !old.type || !added.some((row) => replaces(row, old, domain))), ...added], domain);
+  const all = [...rows.filter((old) => !old.type || !added.some((row) => replaces(row, old, domain))), ...added];
+  const isHosted = added.some(({ type, value }) => type === 'CNAME' && value !== '@');
+  return toText(isHosted ? withoutBareAddresses(all, domain) : all, domain);
 }

@@ -29,7 +29,7 @@ const RECORD = new RegExp(String.raw`^(${HOST})((?:\s+(?:IN|\d\w*))*)\s+(?!IN\b)
 
 const TTL = /\d\w*/;
 
-const DEFAULT_TTL = '300';
+export const DEFAULT_TTL = '300';
 
 const setOf = ({ name, type }, domain) => `${(name.endsWith('.') ? relative(name, domain) : name).toLowerCase()} ${type}`;
 

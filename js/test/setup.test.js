@@ -41,3 +41,14 @@ test('an answer that cannot be used is named', () => {
   ]) assert.throws(() => setUp('', answers), complaint);
   assert.throws(() => setUp('$ORIGIN x\n', { site: '192.0.2.1' }), /zone text/);
 });
+
+test('a site that moves to a server’s name leaves its old addresses', () => {
+  const before = '@ A 192.0.2.1\n@ AAAA 2001:db8::1\nwww CNAME @\n@ TXT "proof=1"\n';
+  assert.equal(setUp(before, { site: 'pages.example.net' }), '@ TXT "proof=1"\nwww CNAME pages.example.net.\n');
+  assert.throws(() => setUp(`${before}@ MX 10 shop.ark.\n`, { site: 'pages.example.net' }), /“@ MX 10 shop.ark.” needs/);
+});
+
+test('a provider’s whole SPF record is taken as it is', () => {
+  const record = 'v=spf1 ip4:192.0.2.0/24 include:_spf.example.net -all';
+  for (const sender of [record, `"${record}"`, `@ TXT “${record}”`]) assert.equal(setUp('@ TXT "v=spf1 a -all"\n', { sender }), `@ TXT "${record}"\n`);
+});

@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
 
 	"filippo.io/age"
 	"filippo.io/age/armor"
+	"golang.org/x/text/unicode/norm"
 
 	"github.com/ark-registry/ark/internal/store/files"
 )
@@ -92,11 +94,16 @@ func (f *file) decrypt(ask Prompt) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	identity, err := age.NewScryptIdentity(passphrase)
-	if err != nil {
-		return nil, errWrongPassphrase // it is empty
+	// One keyboard types an accented letter as one character, and another as two. The file has it as it was typed then.
+	var identities []age.Identity
+	for _, form := range slices.Compact([]string{passphrase, norm.NFC.String(passphrase), norm.NFD.String(passphrase)}) {
+		identity, err := age.NewScryptIdentity(form)
+		if err != nil {
+			return nil, errWrongPassphrase // it is empty
+		}
+		identities = append(identities, identity)
 	}
-	r, err := age.Decrypt(armor.NewReader(bytes.NewReader(f.text)), identity)
+	r, err := age.Decrypt(armor.NewReader(bytes.NewReader(f.text)), identities...)
 	if _, wrong := errors.AsType[*age.NoIdentityMatchError](err); wrong {
 		return nil, errWrongPassphrase
 	}

@@ -147,7 +147,8 @@ func TestAProtectionThatIsRacedOrInterrupted(t *testing.T) {
 		office, safe := o.openSpare("office.key"), o.openSpare("safe.key")
 		o.agree("#review-protection", "any two")
 		o.outcome("Protected.*everyday edits in shop-edits.ark")
-		o.hasData("shop", "$INCLUDE shop-edits.ark 1\n@ A 192.0.2.1\n")
+		o.hasData("shop", "$INCLUDE shop-edits.ark 1\n")
+		o.hasData("shop-edits", "; records of shop.ark\n@ A 192.0.2.1\n")
 		saved(t)(o.other.Set(t.Context(), o.newest("shop"), nil, office, safe))
 	})
 }

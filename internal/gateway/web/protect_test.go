@@ -35,7 +35,8 @@ func TestThePageProtectsANameWithTwoKeysOfThree(t *testing.T) {
 	o.typeIn("#everyday-name", "shop-edits")
 	o.agree("#review-protection", `Claim shop-edits.ark.*Appoint.*any two.*office.key.*safe.key`)
 	o.outcome("Protected.*everyday edits in shop-edits.ark.*office.key and safe.key")
-	o.hasData("shop", "$INCLUDE shop-edits.ark 1\n@ A 192.0.2.1\n")
+	o.hasData("shop", "$INCLUDE shop-edits.ark 1\n")
+	o.hasData("shop-edits", "; records of shop.ark\n@ A 192.0.2.1\n")
 	if manager := o.newest("shop-edits"); !manager.Owner.Equal(record.Sole(o.key.Public())) {
 		t.Fatal("the manager's owner is", manager.Owner)
 	}

@@ -1,0 +1,113 @@
+// The names whose records a name supplies, as their manager. Nothing in the registry lists them. But a name that is there to manage a single
+// other shows that in its text or its spelling, as in internal/gateway/zone/dedicated.go, and the page has seen its owner's other names.
+
+import { includeOf } from '../owner/include.js';
+import { exactText, listedPin } from '../owner/references.js';
+import { heldUnder, isName } from '../src/record.js';
+import { managerOf } from './manager.js';
+import { unicode } from './text.js';
+
+/** @typedef {import('./history.js').Version} Version */
+/** @typedef {import('./history.js').Registry} Registry */
+/**
+ * @typedef {object} Role
+ * @property {string} domain the name under which the hosts of its text lie
+ * @property {Version | null} managed the name that it is there for, if that includes it
+ * @property {Version[]} includers all the names that are known to include it
+ * @property {string[]} doubts why an edit may not reach the name that it seems to be for
+ */
+
+/**
+ * The newest verified record that this tab has seen of each of its owner's names.
+ * @type {Map<string, {record: Version, includes?: string}>}
+ */
+const seen = new Map();
+
+/** @param {Version} record */
+export const noteVerified = (record) => seen.set(record.name, { record, includes: includeOf(record.name, exactText(record))?.name });
+
+/** @type {(name: string) => string[]} */
+function includersSeen(name) {
+  const manager = seen.get(name)?.record;
+  /** @param {Version} record */
+  const hasLapsed = (record) => manager && (listedPin(record, name) ?? heldUnder(manager)) !== heldUnder(manager);
+  return [...seen.values()].filter(({ record, includes }) => includes === name && !hasLapsed(record)).map(({ record }) => record.name);
+}
+
+/**
+ * Returns a name's state as a list shows it, with the names that it manages.
+ * @type {(name: string, state: string) => string}
+ */
+export function withRole(name, state) {
+  const [first, ...rest] = includersSeen(name);
+  return first ? `manager of ${unicode(first)}${rest.length > 0 ? ` and ${rest.length} more` : ''} · ${state}` : state;
+}
+
+/**
+ * Returns the comment by which a text says that it has a name's records.
+ * @type {(name: string) => string}
+ */
+export const dedication = (name) => `; records of ${name}\n`;
+
+/**
+ * Returns the name that a record seems to manage. Only a comment is its owner's own word.
+ * @type {(record: Version) => {name: string, isSaid: boolean} | null}
+ */
+export function dedicatedTo(record) {
+  const [, said] = exactText(record).match(/^; (?:records of|dynamic updates for) (\S+)\r?$/m) ?? [];
+  const name = said ?? record.name.replace(/-records(?:-\d+)?\.ark$/, '.ark');
+  return name.endsWith('.ark') && isName(name) && name !== record.name ? { name, isSaid: Boolean(said) } : null;
+}
+
+/**
+ * A manager's spelling counts only if the two share a key, or a stranger could claim that name, include the manager, and have its edits refused.
+ * @type {(manager: Version, to: Version) => boolean}
+ */
+export function isDedicated(manager, to) {
+  const seeming = dedicatedTo(manager);
+  return seeming?.name === to.name && (seeming.isSaid || manager.owner.keys.some((key) => to.owner.keys.includes(key)));
+}
+
+/**
+ * Returns the role that a record gives itself, for as long as no other name has been read.
+ * @type {(record: Version, error?: Error) => Role}
+ */
+export function unverifiedRole(record, error) {
+  const seeming = dedicatedTo(record);
+  const others = [...new Set([seeming?.name ?? [], includersSeen(record.name)].flat())].map(unicode).join(', ');
+  const doubts = error ? [`This name may hold the records of ${others}, which cannot be read: ${error.message}.`] : [];
+  return { domain: seeming?.isSaid ? seeming.name : record.name, managed: null, includers: [], doubts };
+}
+
+/** @type {(registry: Registry, name: string, manager: Version) => Promise<{record: Version | null, includes: boolean}>} */
+async function readIncluder(registry, name, manager) {
+  const record = await registry.lookup(name);
+  const hasLine = record && includeOf(name, exactText(record))?.name === manager.name;
+  return { record, includes: Boolean(hasLine && (await managerOf(registry, record))) };
+}
+
+/**
+ * A name's $INCLUDE line counts for that name alone, so a manager's manager supplies nothing to the first name.
+ * @type {(registry: Registry, managed: Version) => Promise<string[]>}
+ */
+async function doubtsOf(registry, managed) {
+  const above = dedicatedTo(managed);
+  if (!above || !(await readIncluder(registry, above.name, managed)).includes) return [];
+  return [`These records do not reach ${unicode(above.name)}, which serves only those that stand in its manager ${unicode(managed.name)} itself. Make its edits there.`];
+}
+
+/**
+ * Verifies which names a record manages. It throws if one of them cannot be read.
+ * @type {(registry: Registry, record: Version) => Promise<Role>}
+ */
+export async function roleOf(registry, record) {
+  const seeming = dedicatedTo(record);
+  const names = [...new Set([seeming?.name ?? [], includersSeen(record.name)].flat())];
+  const read = await Promise.all(names.map((name) => readIncluder(registry, name, record)));
+  const includers = read.flatMap((other) => (other.record && other.includes ? [other.record] : []));
+  const managed = includers.find((other) => isDedicated(record, other)) ?? null;
+  if (managed) return { domain: managed.name, managed, includers, doubts: await doubtsOf(registry, managed) };
+  const isDismissed = seeming && read[0].record && isDedicated(record, read[0].record);
+  const doubts = isDismissed ? [`This name is not the manager of ${unicode(seeming.name)} now, so its records are not served there.`] : [];
+  return { domain: record.name, managed, includers, doubts };
+}
