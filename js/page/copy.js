@@ -1,9 +1,8 @@
 // Copying records between a name and its manager, so that visitors are served the same afterwards. Lines are copied as they are written.
 
-import { absolute, entries, mergeRecords, typeAndValues } from '../owner/include.js';
+import { entries } from '../owner/include.js';
 import { exactText } from '../owner/references.js';
-import { textOf } from '../owner/served.js';
-import { dedication } from './dedicated.js';
+import { mergeTexts, writtenIn } from './lines.js';
 import { unicode } from './text.js';
 import { DEFAULT_TTL } from './zone.js';
 
@@ -12,6 +11,12 @@ export const MAX_DATA = 4096;
 /** @typedef {import('./history.js').Version} Version */
 /** @typedef {import('../owner/include.js').DNSRecord} DNSRecord */
 /** @typedef {import('../owner/include.js').Merged} Merged */
+
+/**
+ * Returns the comment by which a text says that it has a name's records.
+ * @type {(name: string) => string}
+ */
+export const dedication = (name) => `; records of ${name}\n`;
 
 /** @type {(text: string) => boolean} */
 const fits = (text) => new TextEncoder().encode(text).length <= MAX_DATA;
@@ -29,55 +34,71 @@ const ended = (text) => text.replace(/[^\n]$/, '$&\n');
 const relative = (host, origin) => (host === origin ? '@' : host.endsWith(`.${origin}`) ? host.slice(0, -origin.length - 1) : host);
 
 /**
- * Returns a text with no records but the wanted ones, and with no $INCLUDE line. Any other would come into force in its new place: a
- * manager's record that the owner's had kept out, or a name server that has lapsed.
- * @type {(domain: string, text: string, wanted: DNSRecord[]) => string}
+ * Returns a text with only the records that `keeps` accepts, and with no $INCLUDE line.
+ * @type {(domain: string, text: string, keeps: (record: DNSRecord) => boolean) => string}
  */
-function only(domain, text, wanted) {
+function only(domain, text, keeps) {
   const lines = ended(text).replaceAll('\r\n', '\n').split(/(?<=\n)/);
-  let [origin, host, lastKept] = [`${domain}.`, `${domain}.`, ''];
-  for (const { words, first, end } of entries(text)) {
-    const { type, values } = typeAndValues(words);
-    if (type === '$ORIGIN') origin = absolute(values.join(' '), origin);
-    if (type === '$ORIGIN' || type === '$TTL') continue;
-    if (words[0] && !words[0].startsWith('$')) host = absolute(words[0], origin);
-    if (!wanted.some((record) => record.host === host && record.type === type && record.value === values.join(' '))) {
+  let lastKept = '';
+  for (const record of writtenIn(domain, text)) {
+    const { host, type, origin, inherits, first, end } = record;
+    if (type === '$INCLUDE' || !keeps(record)) {
       lines.fill('', first, end);
       continue;
     }
-    if (!words[0] && host !== lastKept) lines[first] = relative(host, origin) + lines[first]; // It took its host from a line that is not there.
+    if (inherits && host !== lastKept) lines[first] = relative(host, origin) + lines[first]; // It took its host from a line that is not there.
     lastKept = host;
   }
   return lines.join('').replace(dedication(domain), '');
 }
 
-/** @type {(before: Merged, own: string, included: string, lapsed: string[]) => boolean} */
-function servesTheSame(before, own, included, lapsed) {
-  const [ownText, includedText] = [own, included].map((text) => textOf(/** @type {Version} */ ({ data: new TextEncoder().encode(text) })));
-  const [was, is] = [before, mergeRecords(before.domain, ownText, includedText, lapsed)].map(({ served }) => served.map(({ host, type, value }) => `${host} ${type} ${value}`).sort());
-  return was.join('\n') === is.join('\n');
+/** @type {(record: DNSRecord) => string} */
+const spelt = ({ host, type, value }) => `${host} ${type} ${value}`;
+
+/**
+ * Returns the ways to copy a text, the fuller first. Each leaves out the records that could come into force in their new place: a manager's
+ * that the owner's had kept out, and name servers that have lapsed. The first keeps the lines that the text itself seems to hide, since the
+ * page cannot tell of every line whether gateways read it.
+ * @type {(domain: string, text: string, offered: DNSRecord[], served: DNSRecord[]) => string[]}
+ */
+function copiesOf(domain, text, offered, served) {
+  const [isOffered, isServed] = [offered, served].map((records) => (/** @type {DNSRecord} */ record) => records.map(spelt).includes(spelt(record)));
+  return [only(domain, text, (record) => isServed(record) || !isOffered(record)), only(domain, text, isServed)];
 }
 
+/**
+ * A record that is written anew is tied to its server's present holder, so only those that stay in the name stay lapsed.
+ * @type {(before: Merged, own: string, included: string, lapsed: string[]) => boolean}
+ */
+function servesTheSame(before, own, included, lapsed) {
+  const [was, is] = [before, mergeTexts(before.domain, own, included, lapsed)].map(({ served }) => served.map(spelt).sort().join('\n'));
+  return fits(own) && fits(included) && was === is;
+}
+
+/** @type {(merged: Merged) => string[]} */
+const ownLapsed = ({ lapsed, owners }) => lapsed.filter((host) => owners.some(({ server }) => server === host));
+
 /** @type {(manager: Version) => Error} */
-const uncopied = ({ name }) => new Error(`the records of ${unicode(name)} cannot be copied, since they do not fit or are not plain text. Dismiss the manager without keeping them, and enter those that you need`);
+const uncopied = ({ name }) => new Error(`the records of ${unicode(name)} cannot be copied, since they do not fit or are not plain text. The manager can be dismissed only without keeping them`);
 
 /**
  * Returns a name's own text, which has no $INCLUDE line, followed by all that its manager has added to what is served. It throws if it cannot.
  * @type {(merged: Merged, own: string, manager: Version) => string}
  */
 export function withManagersRecords(merged, own, manager) {
-  const { domain, served, owners, managed, lapsed } = merged;
+  const { domain, served, owners, offered, managed } = merged;
+  if (managed.length === 0) return own;
   const directives = entries(own).map(({ words }) => words[0].toUpperCase());
   const guards = served.filter((record) => !owners.includes(record) && !managed.includes(record));
-  const text = [
-    ended(own),
+  const between = [
     directives.includes('$ORIGIN') ? `$ORIGIN ${domain}.\n` : '',
     directives.includes('$TTL') ? `$TTL ${DEFAULT_TTL}\n` : '',
     ...guards.map(({ host, type, value }) => `${relative(host, `${domain}.`)} ${type} ${value}\n`),
-    only(domain, exactText(manager), managed),
   ].join('');
-  if (managed.length === 0) return own;
-  if (!isText(manager) || !fits(text) || !servesTheSame(merged, text, '', lapsed)) throw uncopied(manager);
+  const starts = [ended(own), ...copiesOf(domain, own, owners, served)]; // The line of a server that has lapsed would hide its host's guard.
+  const copies = copiesOf(domain, exactText(manager), offered, managed);
+  const text = starts.flatMap((start) => copies.map((copy) => start + between + copy)).find((whole) => servesTheSame(merged, whole, '', ownLapsed(merged)));
+  if (!isText(manager) || text === undefined) throw uncopied(manager);
   return text;
 }
 
@@ -89,8 +110,9 @@ const dedicated = (domain, text) => (fits(dedication(domain) + text) ? dedicatio
  * @type {(merged: Merged, own: string, manager: Version) => string}
  */
 export function textForSuccessor(merged, own, manager) {
-  const text = dedicated(merged.domain, only(merged.domain, exactText(manager), merged.managed));
-  if (!isText(manager) || !fits(text) || !servesTheSame(merged, own, text, merged.lapsed)) throw uncopied(manager);
+  const { domain, offered, managed } = merged;
+  const text = copiesOf(domain, exactText(manager), offered, managed).map((copy) => dedicated(domain, copy)).find((copy) => servesTheSame(merged, own, copy, ownLapsed(merged)));
+  if (!isText(manager) || text === undefined) throw uncopied(manager);
   return text;
 }
 
@@ -99,6 +121,7 @@ export function textForSuccessor(merged, own, manager) {
  * @type {(merged: Merged, own: string) => string | null}
  */
 export function textForFirstManager(merged, own) {
-  const text = dedicated(merged.domain, only(merged.domain, own, merged.served));
-  return merged.served.length > 0 && fits(text) && servesTheSame(merged, '', text, []) ? text : null;
+  const { domain, owners, served } = merged;
+  const text = copiesOf(domain, own, owners, served).map((copy) => dedicated(domain, copy)).find((copy) => servesTheSame(merged, '', copy, []));
+  return (served.length > 0 && text) || null;
 }

@@ -44,12 +44,6 @@ export function withRole(name, state) {
 }
 
 /**
- * Returns the comment by which a text says that it has a name's records.
- * @type {(name: string) => string}
- */
-export const dedication = (name) => `; records of ${name}\n`;
-
-/**
  * Returns the name that a record seems to manage. Only a comment is its owner's own word.
  * @type {(record: Version) => {name: string, isSaid: boolean} | null}
  */

@@ -1,10 +1,10 @@
 // What a write does to visitors. A name's text does not show that, since a manager's records are merged with it and name servers lapse.
 
 import { compare } from '../owner/compare.js';
-import { mergeRecords } from '../owner/include.js';
-import { lapsedServers } from '../owner/references.js';
-import { textOf } from '../owner/served.js';
+import { includeOf } from '../owner/include.js';
+import { exactText, lapsedServers } from '../owner/references.js';
 import { h } from './dom.js';
+import { mergeTexts } from './lines.js';
 import { managerOf } from './manager.js';
 import { sentence, unicode, visible } from './text.js';
 
@@ -14,18 +14,15 @@ import { sentence, unicode, visible } from './text.js';
 /** @typedef {{manager: Version | null, merged: import('../owner/include.js').Merged}} Service */
 /** @typedef {{futile: string[], warnings: string[]}} Forecast `futile` has the reasons to refuse the write */
 
-/** @type {(record: Version, text: string) => Version} */
-const withText = (record, text) => ({ ...record, data: new TextEncoder().encode(text) });
-
 /**
  * Returns what a name serves, or would serve with another text.
  * @type {(registry: Registry, record: Version, text?: string) => Promise<Service>}
  */
-export async function serviceOf(registry, record, text) {
+export async function serviceOf(registry, record, text = exactText(record)) {
   const manager = await managerOf(registry, record, text);
   // A line that the write adds is tied to its server's present holder, so only the saved ones can have lapsed.
   const lapsed = await lapsedServers(record, manager, (name) => registry.lookup(name));
-  return { manager, merged: mergeRecords(record.name, textOf(text === undefined ? record : withText(record, text)), textOf(manager), lapsed) };
+  return { manager, merged: mergeTexts(record.name, text, manager ? exactText(manager) : '', lapsed) };
 }
 
 /** @type {(registry: Registry, record: Version, text: string) => Promise<Forecast>} */
@@ -38,9 +35,9 @@ async function foreseeOwn(registry, record, text) {
 /** @type {(registry: Registry, includer: Version, manager: Version, text: string) => Promise<Forecast>} */
 async function foreseeManaged(registry, includer, manager, text) {
   const lapsed = await lapsedServers(includer, manager, (name) => registry.lookup(name));
-  const [before, after] = [manager, withText(manager, text)].map((version) => mergeRecords(includer.name, textOf(includer), textOf(version), lapsed));
+  const [before, after] = [exactText(manager), text].map((included) => mergeTexts(includer.name, exactText(includer), included, lapsed));
   const { futile, harms } = compare(before, after, true);
-  const [had, has] = [manager, withText(manager, text)].map((version) => mergeRecords(manager.name, textOf(version), { text: '' }).include?.name);
+  const [had, has] = [exactText(manager), text].map((included) => includeOf(manager.name, included)?.name);
   if (has && has !== had) futile.push(`the records of ${has} would not be served for ${includer.name}, since a manager cannot have a manager`);
   return { futile, warnings: harms };
 }

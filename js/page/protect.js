@@ -6,8 +6,8 @@ import { includeOf } from '../owner/include.js';
 import { exactText } from '../owner/references.js';
 import { canonical } from '../src/index.js';
 import { advise } from './advice.js';
-import { textForFirstManager, textForSuccessor, withManagersRecords } from './copy.js';
-import { dedication, roleOf } from './dedicated.js';
+import { dedication, textForFirstManager, textForSuccessor, withManagersRecords } from './copy.js';
+import { roleOf } from './dedicated.js';
 import { ask } from './dialog.js';
 import { $, h } from './dom.js';
 import { serviceOf } from './effects.js';
@@ -182,11 +182,13 @@ export function askToProtect(record, plan) {
   const steps = stepsOf(record, plan).filter(Boolean);
   if (steps.length === 0) throw new Error('those keys protect it already');
   const gone = besides(record.owner.keys, owner.keys);
+  const lapsed = !kept && !dismissed && includeOf(record.name, exactText(record));
   const isForeign = kept && besides(kept.owner.keys, owner.keys).length > 0;
   const contents = [
     h('ol.plan', steps),
     !sameOwner(owner, record.owner) && h('ul.keys', keys.map((key) => h('li', showKey(key)))),
     ...gone.map((key) => h('p', 'This key will no longer own it: ', h('code', checksummed(key)))),
+    Boolean(lapsed) && h('p.warn', 'The line that includes ', h('bdi', unicode(lapsed && lapsed.name)), ' is not in force, so none of that name’s records are served or moved. Its history shows what they were.'),
     dismissed !== null && showSuspicion(dismissed),
     ...(isForeign ? [h('p.warn', h('bdi', unicode(kept.name)), ' stays the manager. It belongs to another key, which can go on publishing records here. If you do not want that, dismiss it first.'), showOwner(kept)] : []),
     Boolean(leavesRecords && (appointed || kept)) && h('p.warn', ownRecordsWin(record.name)),
