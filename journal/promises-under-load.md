@@ -11,7 +11,7 @@ The tables below come from reading every change to the README and docs/ since 95
 
 ### Weaker
 
-[The changelog](../CHANGELOG.md#weaker-promises) has each of these, with what users gain. It lacked those marked †, in whole or in part, until this reading.
+[The changelog](../CHANGELOG.md#what-is-weaker-than-in-95d457b7) has each of these, with what users gain. It lacked those marked †, in whole or in part, until this reading.
 
 | Promise | Now | Checked by |
 |---|---|---|
