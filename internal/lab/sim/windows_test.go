@@ -118,6 +118,7 @@ func TestRushStopsAtTheWindowsWhileNoClaimIsFinished(t *testing.T) {
 	playRush(t, followers, func(r *rush) {
 		carry := r.network.drops
 		r.network.drops = func(from, to *machine, m wire.Message) bool { return is[*wire.Shares](m) || carry(from, to, m) }
+		r.patient = true
 		r.pass(6 * time.Second)
 		window := int(r.limits.Window.Seconds()*float64(r.referee.roster().Rules.ClaimBytes)) / seal.SignatureCost
 		if behind := r.at(1).node.Stats().Behind; behind > r.honest().Len()*window*3/2 {
