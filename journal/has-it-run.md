@@ -27,8 +27,8 @@
 | the same job again, with all rows done | 0.19 to 0.39 s | 0.37 to 0.54 s |
 | a new job whose rows have nothing to do | 1.5 to 2.0 s | 2.9 to 3.4 s |
 
-**The check.** `TestEachRequestHappensOnceWhateverIsRetriedWhereAndWithWhichKey` plays four seeds of 120 commands and rows, from three homes with four keys, against a model in which each request happens once.
+**The check.** `TestEachRequestHappensOnceWhateverIsRetriedWhereAndWithWhichKey` plays seven seeds of 120 commands and rows, from three homes with four keys, against a model in which each request happens once.
 
-**What went wrong on the way.** A run that could not tell, and found the name as it asked, went on to leave its trace, so one id was in two versions. The seeded test found that. A job whose other row was still pending called its old row saved, which the restored test of the corrected row found. And the trace of a transfer to the present owner was first signed as a transfer, which would have dropped the memo.
+**What went wrong on the way.** A run that could not tell, and found the name as it asked, went on to leave its trace, so one id was in two versions. The seeded test found that, and with more seeds that keys with no say over the name were told exit code 5 in the same position. A job whose other row was still pending called its old row saved, which the restored test of the corrected row found. And the trace of a transfer to the present owner was first signed as a transfer, which would have dropped the memo.
 
 **What cannot be known.** Every run of a job signs the very same claim. So a home without its certificate cannot tell whether it has saved that claim or an earlier run has. It is told the version, and that the name has changed since.

@@ -44,7 +44,9 @@ func (t *Turn) hasRun(ctx context.Context, ch *Change, current *record.Record) (
 		return nil, &UnknownError{Name: t.name, Version: current.Version, Earlier: true, Cause: err}
 	case err != nil:
 		return nil, &ReadError{Name: t.name, History: true, Cause: err}
-	case ch.isHeldBy(current) && (r.Version == current.Version || ch.canSignFor(current.Owner)):
+	case !ch.isHeldBy(current):
+	// Keys with no say over the name would go on to a refusal, which says that nothing has changed.
+	case ch.canSignFor(current.Owner), r.Version == current.Version && ch.Verb != Set && t.hasSay(ch, current):
 		ch.isTraced = true // That version will stop a repetition too.
 		return nil, nil
 	}

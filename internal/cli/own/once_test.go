@@ -63,7 +63,7 @@ func (m *onceModel) apply(r *modelled, party int) bool {
 // at random from three homes with any key, while the name is edited, sold, released and claimed again. There are few hosts,
 // so many a request has nothing to do.
 func TestEachRequestHappensOnceWhateverIsRetriedWhereAndWithWhichKey(t *testing.T) {
-	for seed := range uint64(4) {
+	for _, seed := range []uint64{0, 1, 2, 3, 16, 23, 25} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { playRequests(t, rand.New(rand.NewPCG(seed, 0)), 120) })
 	}
 }
