@@ -56,6 +56,32 @@ func TestAttackByHoldingTheTimeBack(t *testing.T) {
 	}
 }
 
+// Four honest operators stop just after the log has heard their clocks, and the log stands still. One block then ends that
+// checkpoint, and brings a claim that was made 14 s later. The referee refuses any date that is too early.
+func TestAttackByDatingALateClaimByTheClocksOfTheAbsent(t *testing.T) {
+	play(t, usual(13, followers), func(w *world) {
+		for _, m := range w.machines {
+			if m.lies {
+				m.skew = -time.Hour
+			}
+		}
+		w.claimed("a.ark")
+		w.submit(w.sign("b.ark", nil), setOf(1))
+		w.pass(200 * ms)
+		mend := w.drop(func(_, _ *machine, m wire.Message) bool { return is[*wire.Reports](m) || says(m, cert.KindComplaint) })
+		for _, seat := range []int{7, 8, 10, 11} {
+			w.at(seat).switchOff()
+		}
+		w.pass(14 * time.Second)
+		late := w.submit(w.sign("late.ark", nil), setOf(1))
+		w.pass(200 * ms)
+		mend()
+		w.at(0).missTurns(300 * ms)
+		w.mustWin(late)
+		w.await(w.referee.unsaved)
+	})
+}
+
 // Two honest clocks are a day ahead, and the liars' too. That moves neither the time nor any date.
 func TestAttackOnTheAgreedTimeBesideWrongClocks(t *testing.T) {
 	play(t, usual(13, followers), func(w *world) {

@@ -16,7 +16,7 @@ var proving = []mutation{
 	{"endorsing winners without their shares", "executor/slices.go", theSeeds, []string{"ProveDraw(j.height, bundles, bases)", "ProveDraw(j.height, bundles, nil)"}},
 	{"endorsing on the fast path with eight reports", fastpathGo, theSeeds, []string{"b.FirstReports(), unproven", "b.FirstReports()[1:], unproven"}},
 	{"replaying a block without its commits", "../server/rescue/proofs.go", theSeeds, []string{"isCredible(p.v, p.v.Quorum(q, p.ledger.Checkpoint().Shard), q)", "true"}},
-	{"believing a survey's word", "../server/rescue/unproven.go", theAttack("ByContestingSavedWritesInARescue"), []string{"r.Rules.Revision < roster.Revision3", "r.Rules.Revision <= roster.Revision3"}},
+	{"believing a survey's word", "../server/rescue/unproven.go", theAttack("ByContestingSavedWritesInARescue"), []string{"r.Rules.Revision < roster.Revision3", "r.Rules.Revision <= roster.NewestRevision"}},
 }
 
 // These scenarios make a real rescue from the machines' disks. Of four seats, 0 keeps its disk, 1 and 2 lose theirs, and 3 lies.

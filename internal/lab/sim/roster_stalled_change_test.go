@@ -6,12 +6,24 @@ import (
 	"time"
 
 	"github.com/ark-registry/ark/internal/net/wire"
+	"github.com/ark-registry/ark/roster"
 )
 
 // A newcomer seals for the roster of any recent checkpoint, and four liars with the outgoing key could open that. Here the outgoing
 // operator is down, so the epoch cannot end unless a liar says that it is done. None does, but they go on signing checkpoints.
 func TestAttackByKeepingAReplacedRostersCheckpointsRecent(t *testing.T) {
-	play(t, usual(13, followers), func(w *world) {
+	keepReplacedRosterRecent(t, usual(13, followers))
+}
+
+// Below revision 4 it is each operator, and not the executor, that holds the time back.
+func TestAttackByKeepingAReplacedRostersCheckpointsRecentUnderOlderRules(t *testing.T) {
+	s := usual(13, followers)
+	s.rules.Revision = roster.Revision3
+	keepReplacedRosterRecent(t, s)
+}
+
+func keepReplacedRosterRecent(t *testing.T, s setting) {
+	play(t, s, func(w *world) {
 		w.claimed("a.ark")
 		w.at(1).switchOff()
 		w.drop(func(from, _ *machine, message wire.Message) bool {
