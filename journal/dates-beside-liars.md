@@ -16,6 +16,8 @@ The options were weighed on paper, and the last two rows in the simulator and in
 
 No rule can mend that by choosing a better time. Five clocks that are late and eight that are early are either five honest operators after a stall, or four liars and one wrong clock, and the log looks the same. So in that case the pages get no date. A proof is then refused, and never false. The checkpoint keeps its time, since claimants wait for that at an opening, and four liars with one fast clock could otherwise keep them out.
 
+**A second mistake.** At first the time was compared with the clocks as they stood at the checkpoint. A tester, a model, then [killed all 13 operators](bugs/crash-leaves-versions-undated.md), and the writes from before the crash got no date. It is now compared with the clocks as they stood when the records became due.
+
 **Why 10 s.** An idle registry ends a checkpoint every 5 s, at the fifth tick, so most of its clocks are 5 s old.
 
 **A sibling.** An operator that knew of a change of roster reported no clock, so that the old roster's checkpoints would stop looking recent. Liars can keep that epoch open while one operator is down, and every write meanwhile got the date of the change. Operators now go on reporting, and the executor leaves those clocks out of the time. So the time still stops, and after 10 s the dates do too.

@@ -10,6 +10,6 @@
 
 **The fix.** That list is now a file of the home, which every process appends to. It is a hint, and is not synced: after a power cut at the owner's, its last lines may be missing, and `ark rescue certificates` still exports everything.
 
-**The cost.** An append for each saved write, and up to 4 MB in the home.
+**The cost.** An append for each saved write, and up to 4 MB in the home for each shard.
 
 **The test.** `TestALaterRunKnowsWhichCertificatesWereStoredLast`, in internal/cli/home.

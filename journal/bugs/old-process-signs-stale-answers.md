@@ -10,6 +10,6 @@
 
 **The fix.** From revision 4 a statement says since which checkpoint each seat has had its present process, and a reader counts only nine of which none shows that another has been replaced. [The decision](../holders.md) has the options, and what the model found.
 
-**The cost.** Up to 9 bytes in each statement for each seat that has ever rejoined. Mirrors and relays of 344c211f reject such statements, so they must be upgraded before the amendment. Its clients accept them, and do not gain the protection.
+**The cost.** Up to 9 bytes in each statement for each seat that has ever rejoined. Mirrors and relays of 344c211f, and its `ark dns --data`, reject such statements, so they must be upgraded before the amendment. Its clients accept them, and do not gain the protection.
 
 **The test.** `TestAttackWithTheStatementsOfAReplacedProcess` and `TestReadsGoOnBesideLiarsWhoKeepRejoining`, in internal/lab/sim, whose storms now also read from keys that run twice. `TestAProcessThatHasSignedItsOwnReplacementAnswersNoReader`, in internal/core/signer. Eleven vectors, for all three verifiers, and two rules of spec/lives.

@@ -74,7 +74,9 @@ func (h *Home) allCertificates(ctx context.Context, v *cert.Verifier) (all []*ce
 	brief, cancel := context.WithTimeout(ctx, readingTime)
 	defer cancel()
 	recent, isRead := h.recentFiles(v), map[keptFile]bool{}
-	if read(ctx, recent); len(all) >= maxRecent {
+	first := min(len(recent), maxRecent)
+	read(ctx, recent[:first])
+	if read(brief, recent[first:]); len(all) >= maxRecent*v.Shards() {
 		return all
 	}
 	for _, file := range recent {

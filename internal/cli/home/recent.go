@@ -14,11 +14,12 @@ import (
 )
 
 // A rescue can lack only the last seconds' writes, and a large home cannot read all its certificates in the time that a
-// halted operator waits. So the home lists the ones that it has stored last, one to a line, in the file "recent". When
-// that is full it becomes "recent.old". The list is only a hint, so it is not synced, and a failure to write it is none.
+// halted operator waits. So the home lists the ones that it has stored last, one to a line, in the file "recent-SHARD".
+// Each shard has its own, since the others go on while one is broken. A full list gets the ending ".old". It is only a
+// hint, so it is not synced, and a failure to write it is none.
 
 const (
-	recentName, olderName = "recent", "recent.old"
+	olderEnding = ".old"
 	// recentBytes is the size at which the list is full. It has room for maxRecent lines of the longest names.
 	recentBytes = 2 << 20
 	// maxRecent is how many of the last certificates are read before any other.
@@ -28,9 +29,13 @@ const (
 // A keptFile is one of a name's files of certificates.
 type keptFile struct{ name, file string }
 
+func (h *Home) recentPath(v *cert.Verifier, shard int) string {
+	return filepath.Join(h.RegistryPath(v), fmt.Sprint("recent-", shard))
+}
+
 // noteRecent adds a file to the list. Any number of processes may do so at once.
 func (h *Home) noteRecent(v *cert.Verifier, kept keptFile) {
-	path := filepath.Join(h.RegistryPath(v), recentName)
+	path := h.recentPath(v, record.HashName(kept.name).Shard(v.Shards()))
 	list, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
 	if err != nil {
 		return
@@ -39,14 +44,30 @@ func (h *Home) noteRecent(v *cert.Verifier, kept keptFile) {
 	end, _ := list.Seek(0, io.SeekCurrent)
 	// Only the writer whose line crosses a multiple of the limit moves the list, or a second could move the new one.
 	if list.Close(); end/recentBytes > (end-int64(written))/recentBytes {
-		os.Rename(path, filepath.Join(h.RegistryPath(v), olderName))
+		os.Rename(path, path+olderEnding)
 	}
 }
 
-// recentFiles returns the last files in the list, the newest first.
+// recentFiles returns the last files of all the shards' lists. They take turns, from each one's newest on.
 func (h *Home) recentFiles(v *cert.Verifier) (recent []keptFile) {
-	for _, list := range []string{recentName, olderName} {
-		text, _ := files.Read(filepath.Join(h.RegistryPath(v), list), files.MaxJSON)
+	lists := make([][]keptFile, v.Shards())
+	for shard := range lists {
+		lists[shard] = readRecent(h.recentPath(v, shard))
+	}
+	for place := range maxRecent {
+		for _, list := range lists {
+			if place < len(list) {
+				recent = append(recent, list[place])
+			}
+		}
+	}
+	return recent
+}
+
+// readRecent returns the last maxRecent files of one list, the newest first.
+func readRecent(path string) (recent []keptFile) {
+	for _, list := range []string{path, path + olderEnding} {
+		text, _ := files.Read(list, files.MaxJSON)
 		for _, line := range slices.Backward(strings.Split(string(text), "\n")) {
 			name, file, _ := strings.Cut(line, " ")
 			if record.WellSpelt(name) && filepath.Ext(file) == ".cert" && filepath.Base(file) == file && len(recent) < maxRecent {

@@ -55,3 +55,21 @@ func TestTheVersionThatAWriteFollowsIsAmongTheRecentCertificates(t *testing.T) {
 		t.Errorf("the recent files are %v", recent)
 	}
 }
+
+// healthy-shard-crowds-out-the-hand-in
+func TestWritesToOneShardLeaveAnothersLastCertificateFirstInLine(t *testing.T) {
+	v, h := cert.NewVerifier(inproc.Start(t, inproc.Options{Shards: 2}).Genesis), &Home{Dir: t.TempDir()}
+	if err := os.MkdirAll(h.RegistryPath(v), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	atRisk := keptFile{"shop.ark", CertificateFile(1)}
+	h.noteRecent(v, atRisk)
+	for i := range 3 * maxRecent {
+		if name := fmt.Sprintf("site%d.ark", i); record.HashName(name).Shard(2) != record.HashName(atRisk.name).Shard(2) {
+			h.noteRecent(v, keptFile{name, CertificateFile(1)})
+		}
+	}
+	if at := slices.Index(h.recentFiles(v), atRisk); at < 0 || at > 1 {
+		t.Errorf("it is at place %d", at)
+	}
+}

@@ -20,7 +20,9 @@ type Clocks struct {
 
 	// These are not encoded, since they begin afresh at each checkpoint.
 	heard roster.Set // the seats whose clocks have come since the last checkpoint
-	lags  bool       // Time is too far behind to date the records of the last checkpoint
+	// signedBy is a time by which all that has become due since the last checkpoint had been signed.
+	signedBy uint64
+	lags     bool // Time is too far behind to date the records of the last checkpoint
 }
 
 // mostLag is by how many milliseconds a record's date may be earlier than the moment when the record was signed. The
@@ -42,6 +44,12 @@ func (k *Clocks) hear(r *wire.Report) {
 	k.Seats[r.Seat()], k.heard = r.Clock, k.heard.With(r.Seat())
 }
 
+// noteDue must be called when items have become due, once the report that completes them has been heard. Five honest
+// operators have given receipts for those, so five clocks show at least the time when they were signed.
+func (k *Clocks) noteDue(size roster.Size) {
+	k.signedBy = max(k.signedBy, highest(k.Seats, size.OneHonest()))
+}
+
 // strike sets the agreed time of a checkpoint. The time never goes back, except where the roster changes. Without that
 // exception, liars beside three wrong clocks could put it far ahead for good. Clocks that are ahead are put back there
 // too, or those that replaced liars have left would add up with the new roster's liars.
@@ -58,10 +66,9 @@ func (k *Clocks) strike(current *roster.Roster, changing roster.Set, rosterChang
 	}
 	k.Time, k.heard = max(last, median), 0
 
-	// A record wins only after five honest operators have given receipts for it, so five clocks show at least the time
-	// when it was signed. If the agreed time is far below them, either liars have held it back or an honest clock is
-	// wrong. The log cannot show which.
-	k.lags = revised && k.Time+mostLag < highest(k.Seats, size.OneHonest())
+	// If the agreed time is far below signedBy, either liars have held it back or an honest clock is wrong. The log
+	// cannot show which.
+	k.lags, k.signedBy = revised && k.Time+mostLag < k.signedBy, 0
 	if rosterChanges {
 		for seat := range k.Seats {
 			k.Seats[seat] = min(k.Seats[seat], max(median, 1)) // A seat that has been heard must not seem unheard.

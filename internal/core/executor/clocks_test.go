@@ -115,3 +115,31 @@ func TestTheClocksOfReplacedLiarsDoNotAddUpWithTheirSuccessors(t *testing.T) {
 		t.Errorf("under roster %d the time is %d", next, l.Clocks.Time)
 	}
 }
+
+// crash-leaves-versions-undated. All operators stop for a day, and the first five to return end the checkpoint.
+func TestOnlyWhatBecomesDueWhileTheTimeLagsGoesWithoutADate(t *testing.T) {
+	for _, dueAfterwards := range []bool{false, true} {
+		l := newLog(t)
+		l.setClocks(13, day)
+		makeDue := func() {
+			for seat := range 9 {
+				l.receipt(seat, bundle(0, 0), 0b11)
+			}
+		}
+		for seat := range 13 {
+			l.decide(seat, wire.Report{Clock: day + 1})
+		}
+		if !dueAfterwards {
+			makeDue()
+		}
+		for seat := range 5 {
+			l.decide(seat, wire.Report{Clock: 2 * day})
+		}
+		if dueAfterwards {
+			makeDue()
+		}
+		if l.checkpoint(); l.Clocks.Time != day+1 || (l.Clocks.date() == 0) != dueAfterwards {
+			t.Errorf("the time is %d, and the date %d, if the items became due after the stop: %v", l.Clocks.Time, l.Clocks.date(), dueAfterwards)
+		}
+	}
+}

@@ -209,6 +209,7 @@ func (s *State) Apply(b *wire.Block, v *cert.Verifier, shard int, limits *limits
 		if cert.BeginsLife(r.Number) {
 			s.withdrawAll(r.Seat())
 		}
+		wereDue := len(due)
 		for i := range r.Receipts {
 			if d, some := s.pass(r.Seat(), &r.Receipts[i], current, limits.OpenReceipts); some {
 				due = append(due, d)
@@ -217,7 +218,9 @@ func (s *State) Apply(b *wire.Block, v *cert.Verifier, shard int, limits *limits
 		if r.Tick == s.Ended+1 {
 			s.ticks = s.ticks.With(r.Seat())
 		}
-		s.Clocks.hear(r)
+		if s.Clocks.hear(r); len(due) > wereDue || len(s.Gate.Waiting) > 0 { // What waits may win at any later checkpoint.
+			s.Clocks.noteDue(size)
+		}
 		s.Gate.hear(r)
 		s.Epoch.Apply(r, s.moment(), v, shard)
 	}

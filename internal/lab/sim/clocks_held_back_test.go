@@ -99,3 +99,25 @@ func TestAttackOnTheAgreedTimeBesideWrongClocks(t *testing.T) {
 		}
 	})
 }
+
+// The liars give receipts, and state no clock at all. Too few are then heard for a median, so the time stands still.
+func TestAttackByHoldingTheTimeBackWithoutClocks(t *testing.T) {
+	play(t, usual(13, followers), func(w *world) {
+		w.claimed("a.ark")
+		for _, seat := range []int{7, 8, 10} {
+			w.at(seat).switchOff()
+		}
+		w.drop(func(from, to *machine, message wire.Message) bool {
+			m, ok := message.(*wire.Reports)
+			for i := 0; ok && from.lies && i < len(m.Reports); i++ {
+				if r := *m.Reports[i]; r.Seat() == from.seat {
+					r.Clock = 0
+					w.adversary.tell(to, from.seat, w.report(*r.Member.Header, from.seat, r))
+				}
+			}
+			return ok && from.lies
+		})
+		w.pass(15 * time.Second)
+		w.assume(w.dateOf(w.claimed("b.ark")).IsZero())
+	})
+}
