@@ -6,9 +6,9 @@
 
 Those figures are of 95d457b7. [One schedule of hedges and a fair queue](../one-schedule.md) have since about halved the p99 on one machine. [Asking five seats in turn](../five-at-once.md) has brought it near to its limit where operators have room to spare. On separate machines the seats still let in less than a landrush, since their loops and [their own links](../flights.md) are full.
 
-**On separate machines it is not cured.** [On 6eac5f6c](../final-runs.md#4-the-final-code) three runs of `bad-leader.json` had a p99 of 2.5, 4.7 and 29 s in their last phase, `bad-neighbours.json` had 27 s, and `siege.json` 9.2 s. Beside starved honest operators, a third of the claims or more have no outcome.
+**On separate machines it was not cured.** [On 6eac5f6c](../final-runs.md#4-the-final-code) three runs of `bad-leader.json` had a p99 of 2.5, 4.7 and 29 s in their last phase, `bad-neighbours.json` had 27 s, and `siege.json` 9.2 s. Beside starved honest operators, a third of the claims or more have no outcome.
 
-**After a power cut.** [A check of the promises](../promises-under-load.md) cut all power beside four determined liars, with world-wide delays and nearly full lanes. In one of its two runs almost no claim was saved for 60 s.
+**The collapse beside a starved operator is cured** by [a window for each lane](../windows.md). The final code has not run on separate machines. What stays open is that liars fill their holders' links in `bad-neighbours.json`, that the attack's first seconds are slow, and that the p99 is above its aim. [The recovery from a power cut](power-cut-beside-liars.md) has a page of its own.
 
 **The cause.** The liars' lanes and their mob keep the road full, so the backlog from each fall of a leader and each end of an epoch drains slowly. Most of the tail was in the retries of clients that stay.
 [The collapse](../the-collapse.md) and [its sequel](../beside-determined-liars.md) have the causes that have been cured.
@@ -29,8 +29,8 @@ Those figures are of 95d457b7. [One schedule of hedges and a fair queue](../one-
 **The test.** `TestRushBesideLiarsWhoFillTheSharedRate` is expected to fail. It shows only the full road: beside a mob as large as the landrush, 57% of the honest claims have no answer.
 No queue can pass it. Its 13 honest clients each ask for nearly four times what one of the mob's 64 addresses does, and the simulator has no front to fine the mob for its forgeries.
 
-`TestRushBesideAStarvedOperatorThatLiarsShun` is expected to fail too, and shows the starved operator. Beside silent liars the simulator saves 19,300 claims a second with it. Beside liars who give prompt receipts and shun it, the brake keeps shutting and 9,800 are saved, where the test demands 15,000. Each ran once.
+`TestRushBesideAStarvedOperatorThatLiarsShun` showed the starved operator, with 9,800 claims saved in a second where it demands 15,000. It now passes.
 
-**[A fine for each claim that opens to a forgery](../../experiments/progress/determined-liars.patch)** made that 65%. Honest seats bundle the mob's forgeries too, and cannot tell them from true claims.
+**[A fine for each claim that opens to a forgery](../../experiments/progress/determined-liars.patch)** made the first test's 57% into 65%. Honest seats bundle the mob's forgeries too, and cannot tell them from true claims.
 
 **What to try next.** A lane of updates [pays less for a copy](updates-refused-in-a-stall.md#the-fix), which is untried for claims. It cannot pass the test alone: by arithmetic the landrush and the mob already exceed the links, so the mob must be refused.
