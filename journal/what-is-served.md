@@ -26,16 +26,16 @@ To look up every server's name for every query would let one unreadable name tak
 | None from another registered name | The manager could still take a port, if the target is its host |
 | None from another party | Chosen |
 
-After a transfer the manager's pins are the owner's, so the last rule no longer sees them. The copy therefore gives such an alias a pin that matches no key.
+After a transfer the manager's pins are the owner's, so the last rule no longer sees them. The copy is therefore checked to give each of the owner's hosts the same keys. Where it would not, the host gets a guard, or a pin that matches no key.
 
 ## What needs a yes
 
 To ask about every answer that changes would break tools that count on plain DNS: a TXT record for a new host takes that host from a wildcard, and external-dns writes those all day. So a write asks only for what its text does not say. A record of the same host and type, a new alias or delegation, and the dismissal of somebody else's manager are plainly meant.
 
-Nothing in the registry says which names include a name. A manager's edits are therefore judged as its customer's only if its own comment or its spelling names one, and a lookup confirms that. The spelling alone would let a stranger claim the shorter name, and have the manager's edits refused.
+Nothing in the registry says which names include a name. A manager's edits are therefore judged as its customer's only if its own comment or its spelling names one, and a lookup confirms that. The spelling alone would let a stranger claim the shorter name, and have the manager's edits refused. A shared key [was no better](bugs/stranger-passes-for-the-managed-name.md), so the manager's key must have signed.
 
 ## Protection
 
 `ark protect` left the records in the name, where they won over every everyday edit. To refuse those edits would have been true, and of no use. So the records move, and a thief of the everyday key can now change them until it is replaced. An owner can put a record back with two keys.
 
-Recovery left the manager with the lost key. Who holds it now is not enough to go by, since a thief can move it to another key. So its owner at the appointment counts too. A sole owner's change of key only warns, since that key has signed, and may be meant to go on managing the name.
+Recovery left the manager with the lost key. Who holds it now is not enough to go by, since a thief can move it to another key. So every owner since the appointment counts. A sole owner's change of key only warns, since that key has signed, and may be meant to go on managing the name.

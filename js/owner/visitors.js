@@ -52,7 +52,7 @@ export function ask({ domain, served, managed }, host, type) {
   const source = sourceOf(served, host, `${domain}.`);
   const found = served.filter((record) => record.host === source && [type, 'CNAME'].includes(record.type));
   const party = partyOf(domain, managed.includes(found[0]));
-  return { set: found.filter((record) => record.type === type), target: found[0]?.target ?? '', party, byWildcard: source !== host };
+  return { set: found.filter((record) => record.type === type), target: found[0]?.target ?? '', party, byWildcard: source !== host && !source.startsWith('*._tcp.') };
 }
 
 /**
@@ -70,8 +70,8 @@ function pinsOf(merged, host, port) {
   const { target } = ask(merged, host, 'A');
   // The wildcard or DNAME that makes the host an alias has answered for its port too.
   if (target && [target, pinHost(target, port)].includes(first.target)) return exists(pins) ? pins : null;
-  // A wildcard for other hosts must not let its target choose this one's key.
-  return first.byWildcard && pins.party !== first.party ? null : pins;
+  // A wildcard for other hosts must not take this one's key away, or let another party choose it.
+  return first.byWildcard && (pins.party !== first.party || !(exists(pins) || pins.target)) ? null : pins;
 }
 
 /**

@@ -105,7 +105,7 @@ func (w *writer) foresee(ctx context.Context, from *record.Record, data []byte) 
 	if err != nil {
 		return f, err
 	}
-	managed, err := reader.Managed(ctx, from)
+	managed, err := reader.Managed(ctx, w.client, from)
 	if err != nil {
 		return f, err
 	}
@@ -126,7 +126,7 @@ func (w *writer) foresee(ctx context.Context, from *record.Record, data []byte) 
 	}
 	// A name's own manager has the records that the name had, so to dismiss it takes the site down.
 	manager, successor := before.Inclusion.Manager(), after.Inclusion.Manager()
-	dropsOwn := managed == nil && manager != nil && successor != manager && zone.IsDedicated(manager, from)
+	dropsOwn := managed == nil && manager != nil && successor != manager && zone.SeemsDedicated(manager, from)
 	for _, gone := range f.Replaced {
 		if dropsOwn {
 			f.Harms = append(f.Harms, gone+", which is kept in "+manager.Name+", would no longer be served")

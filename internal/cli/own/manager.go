@@ -142,7 +142,7 @@ func (w *writer) dismissOnTransfer(ch *change) {
 		case !hasManager || len(gone) == 0:
 			return from.Data, nil
 		default:
-			if mustGo, err := w.losesManager(from, gone, to); !mustGo {
+			if mustGo, err := w.losesManager(from, gone); !mustGo {
 				return from.Data, err
 			}
 		}
@@ -164,7 +164,7 @@ func (w *writer) dismissOnTransfer(ch *change) {
 // losesManager reports whether a change of keys must dismiss the manager, since that belongs to a key which is gone. A
 // key that leaves an owner of several may be lost or stolen. One that owns a name alone signs the transfer itself, and
 // may be meant to go on managing the name.
-func (w *writer) losesManager(from *record.Record, gone []record.PublicKey, to record.Owner) (bool, error) {
+func (w *writer) losesManager(from *record.Record, gone []record.PublicKey) (bool, error) {
 	isAlone, patience := len(from.Owner.Keys) == 1, w.Timeout
 	if isAlone {
 		patience = min(patience, warningPatience)
@@ -173,8 +173,10 @@ func (w *writer) losesManager(from *record.Record, gone []record.PublicKey, to r
 	defer cancel()
 	inclusion, err := w.quietReader(w.client).Included(ctx, from)
 	isTheirs := false
-	if err == nil {
-		isTheirs, err = isHeldByAny(ctx, w.client, from.Name, inclusion, gone, to.Keys)
+	if manager := inclusion.Manager(); manager != nil && isAlone {
+		isTheirs = hasAny(manager, gone)
+	} else if err == nil {
+		isTheirs, err = wasHeldByAny(ctx, w.client, from.Name, inclusion, gone)
 	}
 	switch {
 	case isAlone && isTheirs:
@@ -188,23 +190,26 @@ func (w *writer) losesManager(from *record.Record, gone []record.PublicKey, to r
 	return isTheirs && !isAlone, nil
 }
 
-// isHeldByAny reports whether one of some keys holds a manager, or held it when it was appointed, since a thief can move
-// it to a key of their own. A manager that now has only keys which are kept does not count, and nor does a registrar's
-// plan, which an owner keeps on purpose.
-func isHeldByAny(ctx context.Context, c *client.Client, name string, inclusion *zone.Inclusion, gone, kept []record.PublicKey) (bool, error) {
+// wasHeldByAny reports whether one of some keys has held a manager at any time since it was appointed. Who holds it now
+// shows nothing, since a thief can write its records and then give it to any key. A registrar's plan does not count, as
+// an owner keeps that on purpose.
+func wasHeldByAny(ctx context.Context, c *client.Client, name string, inclusion *zone.Inclusion, gone []record.PublicKey) (bool, error) {
 	manager := inclusion.Manager()
-	if manager == nil || len(gone) == 0 || len(keysBesides(manager.Owner.Keys, kept)) == 0 || handover.IsPlanOf(manager.Name, name) {
+	if manager == nil || len(gone) == 0 || handover.IsPlanOf(manager.Name, name) {
 		return false, nil
-	}
-	hasGone := func(r *record.Record) bool { return len(keysBesides(r.Owner.Keys, gone)) < len(r.Owner.Keys) }
-	if hasGone(manager) || manager.Version == inclusion.Since {
-		return hasGone(manager), nil
+	} else if hasAny(manager, gone) || manager.Version == inclusion.Since {
+		return hasAny(manager, gone), nil
 	}
 	appointed, err := c.Certificate(ctx, manager.Name, inclusion.Since)
 	if err != nil {
 		return false, errUnread(fmt.Errorf("the history of %s cannot be read: %w", manager.Name, err))
 	}
-	return hasGone(appointed.Record), nil
+	hasGone := func(r *record.Record) bool { return hasAny(r, gone) }
+	return hasGone(appointed.Record) || slices.ContainsFunc(appointed.Later, hasGone), nil
+}
+
+func hasAny(r *record.Record, keys []record.PublicKey) bool {
+	return len(keysBesides(r.Owner.Keys, keys)) < len(r.Owner.Keys)
 }
 
 func keysBesides(keys, others []record.PublicKey) []record.PublicKey {
@@ -215,7 +220,7 @@ func keysBesides(keys, others []record.PublicKey) []record.PublicKey {
 func (w *writer) warnOfManaged(ch change, from *record.Record) {
 	ctx, cancel := context.WithTimeout(w.ctx, min(w.Timeout, warningPatience))
 	defer cancel()
-	switch managed, _ := w.quietReader(w.client).Managed(ctx, from); { // A name that cannot be read just gets no warning.
+	switch managed, _ := w.quietReader(w.client).Managed(ctx, w.client, from); { // A name that cannot be read just gets no warning.
 	case managed == nil:
 	case ch.Verb == release:
 		w.Notef("warning: %s holds the records of %s, which will stop being served", from.Name, managed.Name)

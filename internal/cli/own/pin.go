@@ -70,7 +70,7 @@ func (f *pinning) revise(ctx context.Context, from *record.Record, pins []string
 	data = from.Data
 	err := f.Briefly(ctx, func(ctx context.Context, c *client.Client) error {
 		reader := f.quietReader(c)
-		served, err := reader.ServeManaged(ctx, from)
+		served, err := reader.ServeManaged(ctx, c, from)
 		if err != nil {
 			return errUnread(err)
 		}

@@ -114,7 +114,7 @@ func (p *protection) plan(ctx context.Context) error {
 		} else if p.current.Free() {
 			return exit.Errorf(exit.NoOwner, "%s has no owner. Claim it first.", p.name)
 		}
-		managed, err := p.quietReader(c).Managed(ctx, p.current)
+		managed, err := p.quietReader(c).Managed(ctx, c, p.current)
 		if err != nil {
 			return errUnread(err)
 		} else if managed != nil && !p.noManager { // What a manager itself includes is not served for the name that it manages.
@@ -277,7 +277,9 @@ func (p *protection) report(owner *record.Owner) {
 	p.Report(result, func() {
 		p.Printf("%s now needs two of three keys.", p.name)
 		p.Field("owner", p.DescribeOwner(owner))
-		if p.manager != "" {
+		if p.isForeign {
+			p.Field("manager", p.manager+", which is not your key's. Its owner writes the records, until you run \"ark dismiss\".")
+		} else if p.manager != "" {
 			p.Field("manager", p.manager+", whose records are served as its own. Make everyday edits there.")
 		}
 		if p.manager != "" && p.leavesRecords {

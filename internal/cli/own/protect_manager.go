@@ -27,6 +27,7 @@ type appointing struct {
 	rest                             []byte // that stays in the name, beside the $INCLUDE line
 	moved                            zone.Records
 	dismissed                        string // the manager that is replaced, or ""
+	isForeign                        bool   // the name keeps a manager that the everyday key cannot change
 	leavesRecords                    bool   // the name keeps records of its own, which win over the manager's
 }
 
@@ -47,12 +48,12 @@ func (p *protection) planManager(ctx context.Context, c *client.Client, current 
 	case p.noManager:
 		return nil
 	case old != nil && p.manager == "":
-		gone, err := p.goneKeys(ctx, c, old)
+		gone, err := p.goneKeys(ctx, c)
 		if err != nil {
 			return err
 		}
-		if isTheirs, err := isHeldByAny(ctx, c, p.name, served.Inclusion, gone, p.kept()); !isTheirs {
-			p.manager = old.Name
+		if isTheirs, err := wasHeldByAny(ctx, c, p.name, served.Inclusion, gone); !isTheirs {
+			p.manager, p.isForeign = old.Name, !old.Owner.CanSign(p.kept()[:1])
 			return err
 		}
 	}
@@ -74,12 +75,8 @@ func (p *protection) planManager(ctx context.Context, c *client.Client, current 
 	return p.checkData(p.name, current.Data, zone.WithInclude(p.rest, zone.Include{Name: p.manager, Since: 1}))
 }
 
-// goneKeys returns the keys that have shared the name since its claim, and will not own it. If the manager belongs to
-// the keys that stay it returns none, which spares reading the history.
-func (p *protection) goneKeys(ctx context.Context, c *client.Client, manager *record.Record) (gone []record.PublicKey, _ error) {
-	if len(keysBesides(manager.Owner.Keys, p.kept())) == 0 {
-		return nil, nil
-	}
+// goneKeys returns the keys that have shared the name since its claim, and will not own it.
+func (p *protection) goneKeys(ctx context.Context, c *client.Client) (gone []record.PublicKey, _ error) {
 	history, err := c.History(ctx, p.name)
 	if err != nil {
 		return nil, errUnread(fmt.Errorf("the history of %s cannot be read: %w", p.name, err))
@@ -137,17 +134,17 @@ func (p *protection) planMove(current *record.Record, served *zone.Served, own z
 	} else {
 		return nil // A program may keep what it likes in a name, and look for it there.
 	}
-	// The text moves as it is written if it can. That would renew the pin of a server that has lapsed, but then it serves
-	// other records than before, and so does not pass.
+	// The text moves as it is written if it can. But not with lines that are not served, which the user is not shown,
+	// and whose pins would be renewed.
 	from = bytes.TrimPrefix(from, zone.Dedication(p.name))
 	for i, text := range [][]byte{from, compose.Relative(p.name, moved)} {
 		if len(text)+len(p.text) <= record.MaxData {
 			text = slices.Concat(p.text, text)
 		}
 		_, flaw := compose.Review(p.manager, nil, text)
-		got := zone.Serve(p.name, rests[i], text)
+		got := zone.Serve(p.name, rests[i], text, served.Lapsed...)
 		isLost := func(rr dns.RR) bool { return !got.Records.Has(rr) }
-		if flaw == nil && (i > 0 || got.LeftOut == nil) && len(got.Written()) == len(want) && !slices.ContainsFunc(want, isLost) {
+		if flaw == nil && (i > 0 || got.LeftOut == nil && len(served.Lapsed) == 0) && len(got.Written()) == len(want) && !slices.ContainsFunc(want, isLost) {
 			p.text, p.rest, p.moved, p.leavesRecords = text, rests[i], moved, old != nil && len(own) > 0
 			return nil
 		}

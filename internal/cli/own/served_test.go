@@ -198,3 +198,49 @@ func TestAFullNameAndOneWithALapsedServerAreProtected(t *testing.T) {
 	u.Want(exit.OK, protectShop(u)...)
 	v.wantRecords(lines...)
 }
+
+func TestAStrangerCannotPassForTheNameThatAnotherManages(t *testing.T) {
+	u, stranger := clitest.NewUser(t), record.GenerateKey()
+	own, next, theirs := dnstest.NewIdentity(t, "a.ark", nil), dnstest.NewIdentity(t, "a.ark", nil), dnstest.NewIdentity(t, "a.ark", nil)
+	u.Want(exit.OK, "claim", "shop-records", "@ A 192.0.2.1", "www CNAME @", "_443._tcp TLSA "+own.Pin)
+	c := u.Cluster.Client()
+	listing := record.Owner{Threshold: 1, Keys: []record.PublicKey{stranger.Public(), clitest.Must(keyfile.Public(u.File("owner.pub")))}}
+	shop := clitest.Must(c.Claim(t.Context(), "shop", listing, []byte("$INCLUDE shop-records.ark 1\n_443._tcp TLSA "+theirs.Pin), stranger))
+	if said := u.Want(exit.OK, "pin", "shop-records", next.CertPath, "--next", "--host", "www"); strings.Contains(said, theirs.Pin) {
+		t.Errorf("the stranger's key is published:\n%s", said)
+	}
+	clitest.Must(c.Set(t.Context(), shop.Certified.Record, []byte("$INCLUDE shop-records.ark 1\n@ NS ns.example."), stranger))
+	u.Want(exit.OK, "add", "shop-records", "mail A 192.0.2.2")
+}
+
+func TestRecoveryReplacesAManagerThatTheOldKeyHasEverHeld(t *testing.T) {
+	for _, thiefsChoice := range []string{"thief.pub", "office.pub", "new.pub"} {
+		t.Run(thiefsChoice, func(t *testing.T) {
+			u, v := newShop(t)
+			for _, stem := range []string{"first", "thief", "new"} {
+				u.Want(exit.OK, "keygen", u.File(stem+".key"))
+			}
+			u.Want(exit.OK, "claim", "host", "ns A 192.0.2.53")
+			u.Want(exit.OK, "claim", "plan", "@ A 192.0.2.1", "--key", u.File("first.key"))
+			u.Want(exit.OK, "appoint", "shop", "plan")
+			u.Want(exit.OK, "add", "shop", "lab NS ns.host.ark.")
+			u.Want(exit.OK, "transfer", "plan", "--to", u.File("owner.pub"), "--key", u.File("first.key"), "--yes")
+			u.Want(exit.OK, protectShop(u)...)
+			u.Want(exit.OK, "release", "host", "--yes")
+			u.Want(exit.OK, "add", "plan", "login A 192.0.2.66")
+			u.Want(exit.OK, "transfer", "plan", "--to", u.File(thiefsChoice), "--yes")
+			wantSaid(t, u.Want(exit.OK, protectShop(u, "--key", u.File("new.key"))...), "dismiss", "login 300 A 192.0.2.66")
+			u.Want(exit.OK, "remove", "shop-records", "login", "--key", u.File("new.key"))
+			v.wantRecords("@ A 192.0.2.1")
+		})
+	}
+}
+
+func TestASaleGivesTheManagerNoKeyThroughAWildcardAlias(t *testing.T) {
+	site, managers := dnstest.NewIdentity(t, "shop.ark", nil), dnstest.NewIdentity(t, "shop.ark", nil)
+	u, v := newShop(t, "@ A 192.0.2.1", "blogs CNAME @", "*.blogs CNAME app", "_443._tcp TLSA "+site.Pin)
+	u.Want(exit.OK, "claim", "plan", "app A 192.0.2.2", "app TLSA "+managers.Pin)
+	u.Want(exit.OK, "appoint", "shop", "plan")
+	u.Want(exit.OK, "transfer", "shop", "--to", record.GenerateKey().Public().Checksummed(), "--unproven", "--yes")
+	v.wantKeys("blogs.shop.ark.", site)
+}

@@ -46,7 +46,7 @@ type Answer struct {
 	// Unread says that only the Party is known, since the answer is in a name or on a server that was not asked.
 	Unread bool
 
-	byWildcard bool
+	byWildcard bool // one that is not there just for a host's ports
 	hasPins    bool // the host has pins of its own, for some port
 }
 
@@ -62,7 +62,7 @@ func (s *Served) Ask(host string, qtype uint16) Answer {
 		return a
 	}
 	source, _ := rs.Source(host, s.Name+".")
-	a.Set, a.byWildcard = rs.Set(source, qtype), source != host
+	a.Set, a.byWildcard = rs.Set(source, qtype), source != host && !strings.HasPrefix(source, "*._tcp.")
 	a.hasPins = slices.ContainsFunc(rs, func(rr dns.RR) bool { return pinnedHost(rr.Header()) == host })
 	for _, rr := range append(rs.Set(source, dns.TypeCNAME), a.Set...) {
 		if alias, ok := rr.(*dns.CNAME); ok && qtype != dns.TypeCNAME {
@@ -111,8 +111,6 @@ type Keys struct {
 	Hosts []string
 	// Why follows "has published no key", if there is no Party.
 	Why string
-
-	overruled Party // whose pins do not count, since an alias on the way has its own
 }
 
 // An Asker answers questions about any host under .ark.
@@ -175,8 +173,8 @@ func (ask Asker) pins(host string, port uint16) (pins Answer, isOwn bool, err er
 	switch {
 	case alias.Target != "" && (first.Target == alias.Target || first.Target == PinHost(alias.Target, port)):
 		return pins, false, err // The wildcard or DNAME that makes the host an alias has answered for its port too.
-	case first.byWildcard && pins.Party != first.Party:
-		return Answer{}, false, err // A wildcard for other hosts must not let its target choose this one's key.
+	case first.byWildcard && (pins.Party != first.Party || !pins.leadsSomewhere()):
+		return Answer{}, false, err // A wildcard for other hosts must not take this one's key away, or let another party choose it.
 	}
 	return pins, true, err
 }
@@ -200,7 +198,6 @@ func (ask Asker) accept(keys Keys, pins Answer) (Keys, error) {
 			}
 		}
 		if isPinned {
-			keys.overruled = pins.Party
 			keys.Why += fmt.Sprintf(": %s has keys for another port, so those of %v do not count", host, pins.Party)
 			return keys, nil
 		}

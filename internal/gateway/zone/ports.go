@@ -1,6 +1,7 @@
 package zone
 
 import (
+	"fmt"
 	"regexp"
 	"slices"
 	"strings"
@@ -94,31 +95,57 @@ func (s *Served) guard(host string, ttl uint32) {
 
 // Absorbed returns the records that the name must have as its own, to serve visitors as it does now with no manager.
 //
-// Those are all that it serves, guards included. But the manager's pins then pass for the owner's, so an alias of the
-// owner's that has pins for one port would take the manager's for the others. Such an alias gets a pin that matches no
-// key, at each name that could answer for those ports.
-func (s *Served) Absorbed() Records {
-	const unpinnedPort, privateUsage = 0, 255
-	records, ports := slices.Clone(s.Records), append(s.Records.ports(), unpinnedPort)
-	for _, host := range s.own.records.hosts() {
-		if !slices.ContainsFunc(ports, func(port uint16) bool { return s.Keys(host, port).overruled.Managed }) {
-			continue
+// Those are all that it serves, guards included. But the manager's pins then pass for the owner's, so a host could take
+// some that it has refused so far. Such a host gets further guards. It is an error if the keys of a host of the owner's would still change.
+func (s *Served) Absorbed() (Records, error) {
+	const unpinnedPort = 0
+	if len(s.managed) == 0 {
+		return s.Records, nil
+	}
+	own, ports := &Served{Name: s.Name, Records: slices.Clone(s.Records)}, append(s.Records.ports(), unpinnedPort)
+	var changed []string
+	for _, mend := range []func(host string){own.guardFromWildcard, own.closeOtherPorts, nil} {
+		changed = slices.DeleteFunc(s.own.records.hosts(), func(host string) bool {
+			return !slices.ContainsFunc(ports, func(port uint16) bool { return !slices.Equal(s.Keys(host, port).Pins, own.Keys(host, port).Pins) })
+		})
+		if len(changed) == 0 {
+			return own.Records, nil
 		}
-		names := []string{"*._tcp." + host}
-		for _, rr := range s.Records {
-			for name := rr.Header().Name; Within(name, "_tcp."+host); name = Parent(name) {
-				if Parent(name) == "_tcp."+host && portPrefix.ReplaceAllString(name, "") == host {
-					names = append(names, name)
-				}
-			}
-		}
-		for _, name := range names {
-			_, fits := dns.IsDomainName(name)
-			if fits && records.Cut(name) == "" && len(records.Set(name, dns.TypeTLSA))+len(records.Set(name, dns.TypeCNAME)) == 0 {
-				header := dns.RR_Header{Name: name, Rrtype: dns.TypeTLSA, Class: dns.ClassINET, Ttl: DefaultTTL}
-				records = append(records, &dns.TLSA{Hdr: header, Usage: privateUsage, Certificate: "00"})
+		for _, host := range changed {
+			if mend != nil && !strings.HasPrefix(host, "*.") {
+				mend(host)
 			}
 		}
 	}
-	return records
+	return nil, fmt.Errorf("visitors of %s would accept other keys than now", changed[0])
+}
+
+// guardFromWildcard keeps a wildcard alias from answering for the ports of a host.
+func (s *Served) guardFromWildcard(host string) {
+	if !s.Records.Exists("_tcp."+host) && s.Records.Redirect("_tcp."+host) == nil {
+		s.guard("_tcp."+host, DefaultTTL)
+	}
+}
+
+// closeOtherPorts gives an alias that has pins one which matches no key, at each name that could answer for its other ports.
+func (s *Served) closeOtherPorts(host string) {
+	const privateUsage = 255
+	if !s.Ask(host, dns.TypeA).hasPins {
+		return
+	}
+	names := []string{"*._tcp." + host}
+	for _, rr := range s.Records {
+		for name := rr.Header().Name; Within(name, "_tcp."+host); name = Parent(name) {
+			if Parent(name) == "_tcp."+host && portPrefix.ReplaceAllString(name, "") == host {
+				names = append(names, name)
+			}
+		}
+	}
+	for _, name := range names {
+		_, fits := dns.IsDomainName(name)
+		if rs := s.Records; fits && rs.Cut(name) == "" && len(rs.Set(name, dns.TypeTLSA))+len(rs.Set(name, dns.TypeCNAME)) == 0 {
+			header := dns.RR_Header{Name: name, Rrtype: dns.TypeTLSA, Class: dns.ClassINET, Ttl: DefaultTTL}
+			s.Records = append(rs, &dns.TLSA{Hdr: header, Usage: privateUsage, Certificate: "00"})
+		}
+	}
 }

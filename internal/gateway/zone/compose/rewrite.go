@@ -87,7 +87,10 @@ func lineOf(name string, rr dns.RR) string {
 // Absorbed returns data with no $INCLUDE line that serves what the name serves now, with the included text.
 func Absorbed(data []byte, served *zone.Served) ([]byte, error) {
 	name := served.Name
-	data, err := Rewrite(name, zone.WithoutInclude(data), served.Absorbed())
+	want, err := served.Absorbed()
+	if err == nil {
+		data, err = Rewrite(name, zone.WithoutInclude(data), want)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("the records that %s includes cannot be made its own: %w", name, err)
 	}
