@@ -24,11 +24,20 @@
 
 **A wrong guess.** We took the largest records for the worst window. But a price is rounded down, so envelopes of 1,999 bytes bring twice the bytes, in 400,000 claims. The check's figure is for those.
 
-**Measured**, once each, with real processes that were shown a machine of 2 GiB, on seven busy shared cores. The figure is the most anonymous memory of any operator. To fill a window on those cores, the rows with a star used a build that allows longer windows.
+**Measured**, once each, with real processes that were shown a machine of 2 GiB. The figure is the most anonymous memory of any operator. With these rules the check now asks for 4,336 MiB among four seats, and 4,561 among 13.
 
-| Seats | Window | 344c211f | Now |
-|--:|---|--:|--:|
-| 4 | The tester's script: claims of 4 kB | 2,640 to 3,796 MiB | 1,446 MiB |
-| 4 | 61,496 of those, after 344c211f had been killed ten times in that draw | killed at 2,048 MiB | 1,262 MiB, and every claimant was told |
-| 4* | 325,292 envelopes of almost 2,000 bytes | | 2,448 MiB, where the check asks for 4,336 |
-| 13* | 45,836 of the largest records, with eight signatures, of the 50,000 that fit | | 1,421 MiB, and every claimant was told |
+Thirteen seats and 52 clients shared 32 cores of an AMD EPYC, with a window of 60 checkpoints and a deadline of 60 s for each call:
+
+| Window | 344c211f | Now | Claimants |
+|---|--:|--:|---|
+| Full: 50,000 of the largest records, with eight signatures | 3,421 MiB | 1,479 MiB | All were told, by 70 s before and by 50 s now |
+| About 368,000 small claims | 2,583 MiB | 1,635 MiB | All were told, by 48 s before and by 56 s now |
+| About 357,000 envelopes of almost 2,000 bytes | 6,588 MiB | 2,589 MiB | The cores were full. By 80 s, 139,000 were told before and 304,000 now; 187,000 and 20,000 had passed their deadlines |
+
+Four seats, on seven busy shared cores:
+
+| Window | 344c211f | Now |
+|---|--:|--:|
+| The tester's script: claims of 4 kB | 2,640 to 3,796 MiB | 1,446 MiB |
+| 61,496 of those, after 344c211f had been killed ten times in that draw | killed at 2,048 MiB | 1,262 MiB, and every claimant was told |
+| Full, and the worst: 399,774 envelopes of almost 2,000 bytes, on a build that allows a window long enough for those cores | not run | 2,819 MiB, and every claimant was told |

@@ -75,7 +75,7 @@ func (l *keyedLiar) habit(field string, choices int) int {
 	if _, drawn := l.habits[field]; !drawn {
 		l.habits[field] = l.IntN(choices)
 	}
-	return l.habits[field]
+	return l.habits[field] % choices // Two subjects may share a field, and differ in its choices.
 }
 
 func (l *keyedLiar) next() uint64 {
