@@ -20,6 +20,7 @@ type change struct {
 	Name  string
 	Owner record.Owner // for claim and transfer
 	Data  []byte       // for claim and set
+	memo  []byte       // replaces the name's, unless it is nil
 	// given holds whatever else decides the change, besides these fields and the command's arguments: a file's contents
 	// before they were mended, flags, or an editor. It goes into the change's fingerprint. If anything were missing, a
 	// job would take two different changes for one, and report the second as saved without making it.
@@ -51,7 +52,7 @@ func (w *writer) request(ch change, keys []record.Signer) owner.Change {
 	}
 	base, handsOver := w.namedBase(), ch.Verb == transfer || ch.Verb == release
 	request := owner.Change{
-		Verb: ch.Verb, Name: ch.Name, Owner: ch.Owner, Data: ch.Data, Keys: keys, From: base.Version, FromDigest: base.Digest,
+		Verb: ch.Verb, Name: ch.Name, Owner: ch.Owner, Data: ch.Data, Memo: ch.memo, Keys: keys, From: base.Version, FromDigest: base.Digest,
 		Redo: ch.redoable, Resembles: ch.resembles, Recognises: ch.recognises, Confirmed: handsOver && !w.flags.yes,
 		ReplacesData: ch.Verb == claim || ch.replacesAll() || ch.showsData,
 		Approve: func(from *record.Record, next *record.Content) error {

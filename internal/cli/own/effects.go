@@ -173,37 +173,31 @@ func inertIn(served *zone.Served) (lines []string) {
 	return lines
 }
 
-// served returns what a version of a name serves now, for a command that is about to write.
-func (a *App) served(ctx context.Context, r *record.Record) (served *zone.Served, _ error) {
-	err := a.Briefly(ctx, func(ctx context.Context, c *client.Client) (err error) {
-		reader := a.quietReader(c)
-		if served, err = reader.Serve(ctx, r); err != nil {
-			return errUnread(err)
-		}
-		return nil
-	})
-	return served, err
-}
-
 func errUnread(err error) error {
 	return exit.Errorf(exit.Unavailable, "nothing was written, since %w\nSee \"ark status\", and try again.", err)
 }
 
-// refuseLapsedAgain refuses to add a line that the name has already, if its name server has lapsed. Nothing would change, and
-// the command would seem to have brought the server back.
-func (a *App) refuseLapsedAgain(ctx context.Context, from *record.Record, lines []string) error {
-	asked := zone.ServersInOtherNames(from.Name, []byte(strings.Join(lines, "\n")))
-	if len(asked) == 0 {
+// refuseUnserved refuses to add lines that a version has already, if one of those is not served. Nothing would change,
+// and the command would seem to have put it into service.
+func (a *App) refuseUnserved(ctx context.Context, from *record.Record, lines []string) error {
+	had, _ := zone.Parse(from.Name, from.Data)
+	lines = slices.DeleteFunc(slices.Clone(lines), func(line string) bool {
+		rr, err := zone.ParseOne(from.Name, line)
+		return err != nil || !had.Has(rr)
+	})
+	if len(lines) == 0 {
 		return nil
 	}
-	served, err := a.served(ctx, from)
-	if err != nil {
-		return err
-	}
-	for _, host := range asked {
-		if slices.Contains(served.Lapsed, host) {
-			return errors.New(zone.WhyLapsed(host))
+	return a.Briefly(ctx, func(ctx context.Context, c *client.Client) error {
+		served, err := a.quietReader(c).ServeManaged(ctx, c, from)
+		if err != nil {
+			return errUnread(err)
 		}
-	}
-	return nil
+		for _, line := range lines {
+			if rr, err := zone.ParseOne(served.Name, line); err == nil && !served.Records.Has(rr) {
+				return fmt.Errorf("%q is in %s already, and is not served: %s", line, from.Name, served.WhyUnserved(rr))
+			}
+		}
+		return nil
+	})
 }

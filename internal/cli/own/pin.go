@@ -74,6 +74,7 @@ func (f *pinning) revise(ctx context.Context, from *record.Record, pins []string
 		if err != nil {
 			return errUnread(err)
 		}
+		var lines []string
 		for _, typed := range f.hosts {
 			host, err := hostUnder(served.Name, typed)
 			if err != nil {
@@ -89,11 +90,15 @@ func (f *pinning) revise(ctx context.Context, from *record.Record, pins []string
 				}
 				wanted = append(inUse, pins...)
 			}
-			if data, err = f.pinHost(from.Name, data, zone.Relative(zone.PinHost(host, f.port), served.Name+"."), wanted); err != nil {
+			at := zone.Relative(zone.PinHost(host, f.port), served.Name+".")
+			if data, err = f.pinHost(from.Name, data, at, wanted); err != nil {
 				return err
 			}
+			for _, pin := range pins {
+				lines = append(lines, at+" TLSA "+pin)
+			}
 		}
-		return nil
+		return f.refuseUnserved(ctx, from, lines)
 	})
 	return data, err
 }

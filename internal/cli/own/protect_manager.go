@@ -24,6 +24,7 @@ const managersTried = 9
 type appointing struct {
 	mustClaim, mustFill, mustAppoint bool
 	text                             []byte // that the manager is to have
+	memo                             []byte // likewise; nil if there is no room for it
 	rest                             []byte // that stays in the name, beside the $INCLUDE line
 	moved                            zone.Records
 	dismissed                        string // the manager that is replaced, or ""
@@ -68,6 +69,7 @@ func (p *protection) planManager(ctx context.Context, c *client.Client, current 
 	if other == nil || p.isBlank(other) {
 		err = p.planMove(current, served, own)
 		p.mustFill = other != nil && !bytes.Equal(other.Data, p.text)
+		p.planMemo(c, other)
 	}
 	if err != nil {
 		return err
@@ -117,6 +119,18 @@ func (p *protection) chooseManager(ctx context.Context, c *client.Client, old *r
 		"To have somebody else manage the records, run \"ark appoint\" first.", p.manager)
 }
 
+// planMemo has the manager say whose it is in its memo too, if the registry has memos and there is room.
+func (p *protection) planMemo(c *client.Client, other *record.Record) {
+	var kept []byte
+	if other != nil {
+		kept = other.Memo
+	}
+	hasMemos := c.Verifier().Roster().Rules.RecordFormat() != record.Format1
+	if memo, err := zone.WithDedication(kept, p.name); err == nil && hasMemos && len(memo)+len(p.text) <= record.MaxData {
+		p.memo = memo
+	}
+}
+
 // isBlank reports whether a name of the user's has nothing but what an interrupted run has put there.
 func (p *protection) isBlank(other *record.Record) bool {
 	return len(other.Data) == 0 || other.Version == 1 && bytes.HasPrefix(other.Data, zone.Dedication(p.name))
@@ -158,9 +172,9 @@ func (p *protection) planMove(current *record.Record, served *zone.Served, own z
 // managerChanges returns the writes that give the name its manager.
 func (p *protection) managerChanges(ctx context.Context) (changes []change) {
 	if p.mustClaim {
-		changes = append(changes, change{Verb: claim, Name: p.manager, Owner: record.Sole(p.key.Public()), Data: p.text})
+		changes = append(changes, change{Verb: claim, Name: p.manager, Owner: record.Sole(p.key.Public()), Data: p.text, memo: p.memo})
 	} else if p.mustFill {
-		changes = append(changes, change{Verb: set, Name: p.manager, revise: func(*record.Record) ([]byte, error) { return p.text, nil }})
+		changes = append(changes, change{Verb: set, Name: p.manager, memo: p.memo, revise: func(*record.Record) ([]byte, error) { return p.text, nil }})
 	}
 	if p.mustAppoint {
 		changes = append(changes, p.appointment(ctx, p.name, p.manager, func(*record.Record) []byte { return p.rest }))

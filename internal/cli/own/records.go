@@ -60,10 +60,7 @@ func (a *App) addRecords(ctx context.Context, from *record.Record, lines []strin
 			return nil, err
 		}
 	}
-	if bytes.Equal(data, from.Data) {
-		err = a.refuseLapsedAgain(ctx, from, lines)
-	}
-	return data, err
+	return data, a.refuseUnserved(ctx, from, lines)
 }
 
 // removeRecords removes the records that match some patterns. A record that is absent is no error, so that a script can

@@ -244,3 +244,22 @@ func TestASaleGivesTheManagerNoKeyThroughAWildcardAlias(t *testing.T) {
 	u.Want(exit.OK, "transfer", "shop", "--to", record.GenerateKey().Public().Checksummed(), "--unproven", "--yes")
 	v.wantKeys("blogs.shop.ark.", site)
 }
+
+func TestAManagerIsKnownForOneWhateverBecomesOfItsText(t *testing.T) {
+	u, v := newShop(t, "@ A 192.0.2.1")
+	first, second := dnstest.NewIdentity(t, "shop.ark", nil), dnstest.NewIdentity(t, "shop.ark", nil)
+	spares := []string{"--key", u.File("office.key"), "--key", u.File("safe.key")}
+	u.Want(exit.OK, protectShop(u, "--manager", "edits")...)
+	u.Want(exit.OK, "set", "edits", "@ A 192.0.2.2", "_443._tcp TLSA "+first.Pin)
+	wantSaid(t, u.Want(exit.Usage, append([]string{"dismiss", "shop"}, spares...)...), "would no longer be served")
+
+	u.Want(exit.OK, append([]string{"pin", "shop", second.CertPath}, spares...)...)
+	wantSaid(t, u.Want(exit.Usage, "pin", "edits", first.CertPath), "is not served", "itself win")
+	wantSaid(t, u.Want(exit.Usage, "add", "edits", "_443._tcp TLSA "+first.Pin, "x TXT y"), "is not served")
+	v.wantKeys("shop.ark.", second)
+
+	u.Want(exit.OK, "claim", "café", "@ A 192.0.2.1")
+	u.Want(exit.OK, "claim", "café-records")
+	u.Want(exit.OK, "appoint", "café", "café-records")
+	wantSaid(t, u.Want(exit.Usage, "add", "café-records", "@ A 192.0.2.2"), "itself win")
+}

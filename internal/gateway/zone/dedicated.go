@@ -6,11 +6,14 @@ import (
 	"regexp"
 	"slices"
 
+	"golang.org/x/net/idna"
+
+	"github.com/ark-registry/ark/internal/gateway/memo"
 	"github.com/ark-registry/ark/record"
 )
 
 // Nothing in the registry says which names include a name. But one that is there to manage a single other shows that in
-// its text or its spelling, so that its edits can be judged by what that other name serves.
+// its text, its memo or its spelling, so that its edits can be judged by what that other name serves.
 
 var (
 	dedicationComment = regexp.MustCompile(`(?m)^; (?:records of|dynamic updates for) (\S+)\r?$`)
@@ -20,12 +23,24 @@ var (
 // Dedication returns the comment by which a text says that it has a name's records.
 func Dedication(name string) []byte { return fmt.Appendf(nil, "; records of %s\n", name) }
 
-// dedicatedTo returns the name that a record seems to manage, or "". Only a comment is its owner's own word.
+// dedicationMember is the member of a memo that says what the comment does. A memo outlasts a change of all the text,
+// and the comment a transfer.
+const dedicationMember = "records_of"
+
+// WithDedication returns a memo that says that its record has a name's records.
+func WithDedication(other []byte, name string) ([]byte, error) {
+	return memo.With(other, dedicationMember, name)
+}
+
+// dedicatedTo returns the name that a record seems to manage, or "". Its spelling is not its owner's word for that.
 func dedicatedTo(r *record.Record) (name string, isSaid bool) {
+	shown, _ := idna.Punycode.ToUnicode(r.Name) // A name that cannot be decoded is returned as it is.
 	if found := dedicationComment.FindSubmatch(r.Data); found != nil {
 		name, isSaid = string(found[1]), true
-	} else if found := dedicatedName.FindStringSubmatch(r.Name); found != nil {
-		name = found[1] + record.Suffix
+	} else if memo.Get(r.Memo, dedicationMember, &name) {
+		isSaid = true
+	} else if found := dedicatedName.FindStringSubmatch(shown); found != nil {
+		name, _ = record.Canonical(found[1])
 	}
 	if !record.WellSpelt(name) || name == r.Name {
 		return "", false
