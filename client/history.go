@@ -52,8 +52,8 @@ type Dates struct {
 // Dates says when a version and its claim were certified, to about a second, by the operators' agreed time. Each date
 // is proven by the page of the ledger that holds the version, which may take 256 KiB. This shows the name's hash.
 //
-// A version has no date if it was imported, carried over by a rescue or certified before the registry kept time. Nor
-// has it one for about its first second.
+// A version has no date if it was imported, carried over by a rescue or certified while the registry had no sure time.
+// Nor has it one for about its first second.
 func (c *Client) Dates(ctx context.Context, of record.Slot) (Dates, error) {
 	dates, err := c.reader.Dates(ctx, of)
 	return Dates(dates), err

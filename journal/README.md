@@ -57,6 +57,8 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [ordered-log](ordered-log.md) | the rival: the same registry on one BFT log |
 | [sealing](sealing.md) | hiding a claim with a cipher that any five operators open together |
 | [judging-the-leader](judging-the-leader.md) | replacing a leader that is behind its peers, without deposing honest ones. It is refined by [signed-blocks](signed-blocks.md) and [the-leaders-own-part](the-leaders-own-part.md) |
+| [the-leaders-duty](the-leaders-duty.md) | one rule for what a leader must take and what it is owed |
+| [windows](windows.md) | a window for each lane, in place of the brake |
 | [admission](admission.md) | refusing claims for a queue that is measured, and not for lateness. **Superseded** by [feeds](feeds.md) and [a-backlog-waits](a-backlog-waits.md) |
 | [the-leaders-own-part](the-leaders-own-part.md) | timing a leader by receipts and not by votes, and passing over idle successors |
 | [signed-blocks](signed-blocks.md) | preparing only what the leader has signed, and blaming it only where a successor would do better |
@@ -75,6 +77,7 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [bytes-by-message](bytes-by-message.md) | where the bytes between operators go at the full rates, and briefs in place of proposals by reference |
 | [lost-packets](lost-packets.md) | forward error correction between operators, for when a quorum has no voter to spare |
 | [opening](opening.md) | a bell, draws and allowances |
+| [draws-in-slices](draws-in-slices.md) | what a draw's window takes in memory, and how it is stored in slices |
 | [window-end](window-end.md) | why updates and lookups waited at the end of a draw's window, and the pacing of its shares and outcomes |
 | [waiting-for-the-bell](waiting-for-the-bell.md) | the claimant's side of an opening, enrolment and dates |
 | [sponsors](sponsors.md) | dividing an allowance, and billing for it |
@@ -82,11 +85,13 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [cheap-epochs](cheap-epochs.md) | bundles that outlast the end of an epoch. **Superseded** by [lives](lives.md) |
 | [readers-and-overloads](readers-and-overloads.md) | redundancy that filled the links, lookups beside determined liars, and how soon an overload is told |
 | [the-porter](the-porter.md) | clients' connections in a second process with a lower priority: what that gains and costs |
+| [answers-that-wait](answers-that-wait.md) | answers that fall due together wait for room on their connection |
 | [dials](dials.md) | why a crowd's dials grew with the trouble, and why readers keep to five seats in an overload |
 | [votes-under-load](votes-under-load.md) | what the disk, the loop, the scheduler and strangers cost a vote, and an executor that was short of cores beside idle ones |
 | [votes-go-first](votes-go-first.md) | giving strangers only what an operator's link has to spare |
 | [the-clients-path](the-clients-path.md) | a claim with no lookup before or after it |
 | [agreed-time](agreed-time.md) | a time that four liars cannot move, and how a new rule of the executor begins |
+| [dates-beside-liars](dates-beside-liars.md) | dates that liars cannot hold back while operators are down |
 | [batching](batching.md) | one signature and one fsync for many votes |
 | [hedged-writes](hedged-writes.md) | which seat a client writes to, and how it finds out that one is lying. **Superseded** by [one-schedule](one-schedule.md) and [five-at-once](five-at-once.md) |
 | [fresh-reads](fresh-reads.md) | proving that an answer is the newest |
@@ -97,12 +102,14 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | | |
 |---|---|
 | [lives](lives.md) | a rejoin that ends one seat's life, and stops nobody else |
+| [holders](holders.md) | a rejoin voids the old process's statements, in a format that installed clients accept |
 | [storage](storage.md) | a log of pages, against Pebble |
 | [formats](formats.md) | files and messages that can change after a genesis |
 | [one-follower](one-follower.md) | who asks for the changes of roster, and how far back |
 | [upgrades](upgrades.md) | testing an upgrade on the files that older releases really left |
 | [images-of-the-tree](images-of-the-tree.md) | the tree of names on disk, and why it is never believed |
 | [segments](segments.md) | a ledger of any length, and a start that does not grow with it |
+| [archive](archive.md) | when a file goes to the archive, and why no vote waits for it |
 | [bases](bases.md) | a newcomer votes before it has the history, and old segments lie on a cheap disk |
 | [audits-remember](audits-remember.md) | how an audit and a lookup notice a second history |
 | [whole-lists](whole-lists.md) | a list of a key's names from which no server can leave one out |
@@ -138,9 +145,12 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [update-replays](update-replays.md) | a dynamic update that is refused stays refused |
 | [acme-clients](acme-clients.md) | the two steps of an ACME client that failed here, and their cures |
 | [managers](managers.md) | `$INCLUDE`: what it took for the owner's records to win, and increments that one manager cannot fill |
+| [what-is-served](what-is-served.md) | one function says what visitors are served, and every writer compares it |
 | [outside-tools](outside-tools.md) | Terraform, dnscontrol and registrars' billing software |
 | [proofs-for-outsiders](proofs-for-outsiders.md) | who owned a name on a date, an audit that follows, and transparency witnesses |
 | [request-ids](request-ids.md) | a request is saved exactly if the history has its id, and a lost write comes back only when it is submitted |
+| [has-it-run](has-it-run.md) | whether a request has run: yes, no, or cannot tell |
+| [own-word](own-word.md) | what a client believes without a proof |
 | [hiding-by-default](hiding-by-default.md) | what the Go client shows servers of a free name, and what hiding it costs |
 | [claims-without-a-link](claims-without-a-link.md) | claiming a released name with no look at it, and why such a claim cannot be played again |
 | [references](references.md) | a delegation or a manager is pinned to its target's tenure, so that a release hands nothing to a stranger |

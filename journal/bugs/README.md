@@ -7,6 +7,118 @@ A review of d98578b by a language model reproduced 86 bugs, and more were found 
 
 [The known issues](../../README.md#known-issues) list these.
 
+## Closed since 344c211f
+
+These are in the order of their names.
+
+| | |
+|---|---|
+| [alias-pin-leaves-other-ports-to-a-stranger](alias-pin-leaves-other-ports-to-a-stranger.md) | A pinned alias took a stranger's key on another port |
+| [archive-cannot-relieve-a-full-disk](archive-cannot-relieve-a-full-disk.md) | An archive took nothing from a disk that had no room for a base |
+| [archive-small-faults](archive-small-faults.md) | Four small faults of the archive |
+| [bills-pass-as-fresh-when-old](bills-pass-as-fresh-when-old.md) | A mirror could prove an old version of the bills fresh |
+| [bulk-check-skips-pins](bulk-check-skips-pins.md) | A row that could not be pinned passed the check, and the other rows were written |
+| [bulk-job-stuck-after-a-rescue](bulk-job-stuck-after-a-rescue.md) | A job asked for `ark renew` for good, once its lost row had been given up |
+| [bulk-row-saved-but-not-written](bulk-row-saved-but-not-written.md) | A row that a job had done before was called saved, though the name had other data |
+| [cache-denies-a-name-that-always-existed](cache-denies-a-name-that-always-existed.md) | The DNS gateway's cache denied a host that was always served |
+| [challenge-passes-an-old-proof](challenge-passes-an-old-proof.md) | An old dated proof passed as the answer to a challenge |
+| [changed-editor-told-saved](changed-editor-told-saved.md) | `ark edit --job` said "Saved" for an editor script that had been rewritten |
+| [copied-key-lists-no-names](copied-key-lists-no-names.md) | A key that was copied without its .pub file listed no names |
+| [crash-leaves-versions-undated](crash-leaves-versions-undated.md) | After a crash of all operators, the last versions had no date |
+| [csv-statement-hides-its-age](csv-statement-hides-its-age.md) | A statement's rows claimed a whole month, and had only a part of it |
+| [dead-first-resolver-cuts-all-links](dead-first-resolver-cuts-all-links.md) | A dead first resolver cut a machine off from the registry |
+| [draft-before-the-amendment](draft-before-the-amendment.md) | A drafted claim of a released name was refused until the roster is amended |
+| [draw-for-a-released-name-leaves-no-proof](draw-for-a-released-name-leaves-no-proof.md) | The losers of a draw for a released name were shown no lot |
+| [draw-winners-never-told](draw-winners-never-told.md) | A client with many large claims in one draw was told of few |
+| [empty-value-removes-the-whole-set](empty-value-removes-the-whole-set.md) | An unset variable made `ark remove` erase every TXT record |
+| [epp-backup-from-before-the-upgrade-stops-a-start](epp-backup-from-before-the-upgrade-stops-a-start.md) | An EPP backup from before the second directory stopped a start |
+| [epp-damage-replaces-the-good-copy](epp-damage-replaces-the-good-copy.md) | A damaged EPP store replaced its sound copy |
+| [epp-delete-ends-a-new-delegation](epp-delete-ends-a-new-delegation.md) | An EPP delete ended a delegation that had just been saved |
+| [epp-drops-a-trusted-certificate](epp-drops-a-trusted-certificate.md) | The EPP gateway ignored a TRUSTED CERTIFICATE |
+| [epp-keeps-a-server-of-one-label](epp-keeps-a-server-of-one-label.md) | EPP could not remove a name server of one label |
+| [epp-refused-info-sets-a-code](epp-refused-info-sets-a-code.md) | A refused EPP info set a transfer code |
+| [epp-transfer-ends-a-managers-delegation](epp-transfer-ends-a-managers-delegation.md) | An EPP transfer ended a delegation into the manager's name |
+| [export-mixes-shards-of-different-ages](export-mixes-shards-of-different-ages.md) | An export left out a name whose manager's shard had been read earlier |
+| [extra-pages-crash-a-prover](extra-pages-crash-a-prover.md) | A mirror crashed a prover with more true pages than it had asked for |
+| [forgotten-claim-taken-for-new](forgotten-claim-taken-for-new.md) | A Go client that had forgotten an unsettled claim took its retry for a new claim |
+| [full-draw-exhausts-memory](full-draw-exhausts-memory.md) | A full draw had every operator killed for lack of memory, again at each start |
+| [gateway-guesses-a-released-name](gateway-guesses-a-released-name.md) | A gateway or a seat could guess the released name in a sealed claim |
+| [gateway-misses-a-halted-shard](gateway-misses-a-halted-shard.md) | A gateway handed nothing in to a shard that halted alone |
+| [guest-window-asks-the-network](guest-window-asks-the-network.md) | Chromium's first guest window asked the network for .ark names |
+| [hand-in-skips-the-newest-after-a-reboot](hand-in-skips-the-newest-after-a-reboot.md) | After an operator had rebooted, a large home handed in its old certificates and not its last |
+| [handed-in-certificate-is-not-stored](handed-in-certificate-is-not-stored.md) | A halted operator acknowledged certificates that it had only in memory |
+| [healthy-shard-crowds-out-the-hand-in](healthy-shard-crowds-out-the-hand-in.md) | Writes to a healthy shard pushed a broken shard's certificates out of the hand-in |
+| [heartbeat-misses-a-saved-transfer](heartbeat-misses-a-saved-transfer.md) | A watch said that all was well, after a theft that it had not read |
+| [held-release-hands-customers-to-a-stranger](held-release-hands-customers-to-a-stranger.md) | A manager's release was held back while a stranger's claim went out |
+| [hung-archive-hides-all-metrics](hung-archive-hides-all-metrics.md) | A hung archive kept every scrape from being answered |
+| [hung-up-messages-fill-the-memory](hung-up-messages-fill-the-memory.md) | A liar could fill an operator's memory with the messages of closed connections |
+| [idle-job-undoes-a-later-change](idle-job-undoes-a-later-change.md) | The retry of a job that had had nothing to do undid a later change |
+| [install-misses-a-sandboxed-browser](install-misses-a-sandboxed-browser.md) | `ark browse --install` did not see a browser that ran in a sandbox |
+| [install-overrides-a-system-wide-proxy](install-overrides-a-system-wide-proxy.md) | `ark browse --install` took other sites off a proxy that the machine had set |
+| [install-says-set-up-under-a-policy](install-says-set-up-under-a-policy.md) | `ark browse --install` said "Set up" of a browser that a policy overruled |
+| [job-repeated-with-another-key](job-repeated-with-another-key.md) | A job that was retried with the owner's other key handed the name over again |
+| [job-stops-at-257-versions](job-stops-at-257-versions.md) | Every new `--job` word was refused once a name had 258 versions |
+| [js-request-written-twice](js-request-written-twice.md) | A JavaScript program that read the name before each attempt wrote twice with one `request` |
+| [lapsed-delegation-still-hides-a-wildcard](lapsed-delegation-still-hides-a-wildcard.md) | At the DNS gateway a lapsed delegation still hid a wildcard |
+| [lapsed-server-stops-a-recovery](lapsed-server-stops-a-recovery.md) | A lapsed name server stopped a recovery |
+| [large-home-hands-in-at-random](large-home-hands-in-at-random.md) | A large home handed in whichever certificates it could read in four seconds |
+| [large-rival-reports-depose-a-leader](large-rival-reports-depose-a-leader.md) | A liar could depose a leader with large rivals of its reports |
+| [late-archive-fills-the-data-disk](late-archive-fills-the-data-disk.md) | An archive that was named after a start from a base stayed empty, and the data disk filled |
+| [leader-fills-its-peers-memory](leader-fills-its-peers-memory.md) | A lying leader could fill every operator's memory with unsigned blocks |
+| [liars-backdate-the-ledger](liars-backdate-the-ledger.md) | Four liars backdated the ledger while three operators were down |
+| [like-misses-a-word-beside-r-or-n](like-misses-a-word-beside-r-or-n.md) | `--like solar` missed solarnews |
+| [list-key-misses-a-saved-transfer](list-key-misses-a-saved-transfer.md) | A complete list of a key's names lacked a saved transfer |
+| [long-report-blocks-all-alerts](long-report-blocks-all-alerts.md) | A stranger's long look-alike stopped every alert |
+| [lost-segment-hangs-a-start](lost-segment-hangs-a-start.md) | One lost file of pages made a start take hours |
+| [manager-pins-an-owners-host](manager-pins-an-owners-host.md) | A manager chose the key of an owner's host |
+| [memory-drift](memory-drift.md) | Memory grew by 140 bytes a name, where the guide planned on 20 |
+| [move-out-fails-on-a-full-disk](move-out-fails-on-a-full-disk.md) | An operator could not be moved off a full disk |
+| [next-write-takes-a-lost-version](next-write-takes-a-lost-version.md) | The next write took the version of one that a rescue had lost |
+| [old-certificates-fill-the-halt](old-certificates-fill-the-halt.md) | Owners' old certificates filled a halted operator, which then dropped the one that mattered |
+| [old-job-repeated-after-upgrade](old-job-repeated-after-upgrade.md) | A bulk job from before the upgrade was carried out again after it |
+| [old-process-signs-stale-answers](old-process-signs-stale-answers.md) | A replaced operator that ran on made a stale answer pass as fresh |
+| [one-liar-deposes-every-leader](one-liar-deposes-every-leader.md) | One liar could depose every leader with the birth of an old life |
+| [one-liar-withholds-a-copy-for-ever](one-liar-withholds-a-copy-for-ever.md) | One liar could stop a shard by being asked for a copy again and again |
+| [one-witness-spoils-the-checkpoint](one-witness-spoils-the-checkpoint.md) | One witness made the mirror's checkpoint unreadable |
+| [pin-ends-a-managed-delegation](pin-ends-a-managed-delegation.md) | A pin ended a manager's delegation |
+| [pin-next-drops-the-key-in-use](pin-next-drops-the-key-in-use.md) | `ark pin --next` hid the key in use |
+| [pin-takes-the-authoritys-key](pin-takes-the-authoritys-key.md) | `ark pin` published an authority's key as the server's |
+| [pins-behind-an-alias-count-as-none](pins-behind-an-alias-count-as-none.md) | Pins that could not be proven counted as none |
+| [protect-cannot-be-finished](protect-cannot-be-finished.md) | An interrupted `ark protect` could not be finished |
+| [read-certificate-is-not-handed-in](read-certificate-is-not-handed-in.md) | A busy gateway did not hand in the version that its write followed |
+| [ready-while-far-behind](ready-while-far-behind.md) | An operator was ready all through its download |
+| [reclaim-saved-called-lost](reclaim-saved-called-lost.md) | Go's `Reclaim` saved its record, and called it lost |
+| [recovery-hides-a-thiefs-records](recovery-hides-a-thiefs-records.md) | Recovery did not show a thief's records |
+| [recovery-keeps-a-thiefs-manager](recovery-keeps-a-thiefs-manager.md) | Recovery kept a manager that a thief had moved |
+| [relay-kit-under-a-strict-umask](relay-kit-under-a-strict-umask.md) | A relay could not read its kit if root's umask was strict |
+| [relays-refuse-a-saved-write](relays-refuse-a-saved-write.md) | Stolen relays had a saved transfer called refused |
+| [repeated-claim-undoes-a-release](repeated-claim-undoes-a-release.md) | A claim that was run again took back a released name |
+| [repeated-nonce-loses-a-write-in-a-rescue](repeated-nonce-loses-a-write-in-a-rescue.md) | A liar that signed twice with one nonce made a rescue drop a certified write |
+| [repeated-nonce-pins-every-log](repeated-nonce-pins-every-log.md) | A liar that signed with one nonce kept every write-ahead log from being trimmed |
+| [requests-to-rejoin-stop-a-slow-operator](requests-to-rejoin-stop-a-slow-operator.md) | Liars' requests to rejoin could stop an operator whose disk was slow |
+| [rescue-overfills-the-data-disks](rescue-overfills-the-data-disks.md) | After a rescue, operators with archives filled their data disks with the history |
+| [rescued-version-hides-earlier-dates](rescued-version-hides-earlier-dates.md) | One undated version hid the dates of those before it |
+| [restore-in-place-is-not-recognised](restore-in-place-is-not-recognised.md) | A backup that was copied over the existing files passed for the original |
+| [restored-operator-vouches-for-an-old-zone](restored-operator-vouches-for-an-old-zone.md) | An operator with an old disk completed the quorum for an old zone |
+| [retry-says-nothing-changed](retry-says-nothing-changed.md) | The retry of a saved request said that nothing had changed |
+| [revert-erases-an-unseen-change](revert-erases-an-unseen-change.md) | `ark revert` erased a change that its home had never seen |
+| [sale-gives-a-wildcards-host-to-the-manager](sale-gives-a-wildcards-host-to-the-manager.md) | A sale gave the manager a key through the owner's wildcard alias |
+| [servers-looked-up-in-turn](servers-looked-up-in-turn.md) | The names of a delegation's servers were looked up one after another |
+| [short-pages-hold-up-served](short-pages-hold-up-served.md) | Lying mirrors fed readers a manager's history one version at a time |
+| [slow-archive-stops-checkpoints](slow-archive-stops-checkpoints.md) | A slow rename in the archive stopped an operator's checkpoints |
+| [stale-lookup-denies-a-saved-name](stale-lookup-denies-a-saved-name.md) | A stale lookup called a saved name unclaimed |
+| [stale-lookup-refused-between-keys](stale-lookup-refused-between-keys.md) | A stale lookup was refused just after a change of key |
+| [stranger-passes-for-the-managed-name](stranger-passes-for-the-managed-name.md) | A stranger had a name's edits judged as another's |
+| [stray-copy-costs-the-log](stray-copy-costs-the-log.md) | A copy beside the write-ahead log made an operator lose its memory |
+| [stray-copy-is-deleted](stray-copy-is-deleted.md) | A server deleted an administrator's file whose name began like one of its own |
+| [surplus-receipts-lose-a-write-in-a-rescue](surplus-receipts-lose-a-write-in-a-rescue.md) | A liar's surplus receipts made a rescue drop a certified write |
+| [unserved-checkpoint-passes-for-a-second-history](unserved-checkpoint-passes-for-a-second-history.md) | A download that stalled passed for a registry that had gone back |
+| [update-of-a-lapsed-server-told-saved](update-of-a-lapsed-server-told-saved.md) | A new line for a lapsed name server was called saved |
+| [watch-loses-its-place](watch-loses-its-place.md) | To mend a watch's command discarded the alerts that were waiting |
+| [watch-misses-a-servers-manager](watch-misses-a-servers-manager.md) | A watch missed the manager of a name server's name |
+| [writes-end-the-porter](writes-end-the-porter.md) | Copies of a claim could end the connections of all of a porter's clients |
+| [zone-keeps-no-memory](zone-keeps-no-memory.md) | An export did not notice a second history |
+
 ## Closed since 691265f4
 
 These are in the order of their names.

@@ -58,7 +58,7 @@ func versionAt(at, versions uint64, stampOf func(version uint64) (uint64, error)
 		version := untried(held, later, undated)
 		if version == held {
 			return 0, &fault.RefusedError{Reason: fmt.Errorf("version %d has no date, since it was imported, carried over by a rescue, "+
-				"or certified while the registry kept no time", later-1)}
+				"or certified while the registry had no sure time", later-1)}
 		}
 		switch stamp, err := stampOf(version); {
 		case err != nil:

@@ -58,7 +58,8 @@ func (c *recount) winnerOf(ex *Executor, claim *record.Record) *record.Record {
 		}
 		listedAt, err := l.PageTime(pages[0])
 		ex.session.Fail(err)
-		if wasFree, isImported := len(held) == 1 || held[1].Released(), listedAt == 0; wasFree && !isImported {
+		// An import has no date, but nor has a claim of a checkpoint whose time lagged. Only the first state precedes imports.
+		if wasFree, isImported := len(held) == 1 || held[1].Released(), listedAt == 0 && c.firstPage == 0; wasFree && !isImported {
 			return held[0]
 		}
 	}
