@@ -44,3 +44,14 @@ func TestALargeCheckpointIsHeldAndWrittenInSlices(t *testing.T) {
 	wantState(t, g, other, l.Checkpoint(), newest)
 	wantState(t, g, l, l.Checkpoint(), newest)
 }
+
+// undated-slices-lose-their-hashes. The executor gives a checkpoint its time even if its pages get no date.
+func TestALargeCheckpointWhosePagesHaveNoDateIsWrittenAsItWasHashed(t *testing.T) {
+	g := ledgertest.New(t, 1)
+	l, records := g.Open(faultfs.NewMemory()), ledgertest.Sorted(g.Unsigned(0, 5000, record.MaxData))
+	update, err := l.PrepareAt(records, 0)
+	g.Must(err)
+	update.Checkpoint.Time = 1_700_000_000_000
+	g.Must(l.Commit(update, g.Certify(&update.Checkpoint)))
+	g.Must(ledgertest.Copy(g.Open(faultfs.NewMemory()), l, l.Checkpoint()))
+}

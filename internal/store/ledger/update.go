@@ -3,6 +3,7 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/ark-registry/ark/cert"
 	"github.com/ark-registry/ark/internal/store/tree"
@@ -21,6 +22,7 @@ type Update struct {
 	// A draw's checkpoint can have hundreds of megabytes of records. So only the first slice of its pages keep their
 	// rows, and the others are bound again as they are written.
 	pages   []page
+	date    uint64 // of the pages. The Checkpoint may be given another time.
 	records []*record.Record
 	backs   []place // of each record's version before
 	firsts  []int   // the first record of each slice, and then the number of records
@@ -34,7 +36,7 @@ func (u *Update) slice(number int) []page {
 	if number == 0 {
 		return u.pages[:min(len(u.pages), slicePages)]
 	}
-	again := binder{time: u.Checkpoint.Time}
+	again := binder{time: u.date}
 	for i := u.firsts[number]; i < u.firsts[number+1]; i++ {
 		again.add(u.records[i], u.backs[i])
 	}
@@ -73,7 +75,7 @@ func (l *Ledger) prepare(records []*record.Record, time uint64) (*Update, error)
 	if err != nil {
 		return nil, err
 	}
-	u := &Update{base: base, records: records, backs: make([]place, len(records)), firsts: []int{0}}
+	u := &Update{base: base, date: time, records: records, backs: make([]place, len(records)), firsts: []int{0}}
 	for i, r := range records {
 		prev := withFirstRoster(entries[i], slots[i].Name, l.firstRoster)
 		if i > 0 && slots[i-1].Name == slots[i].Name {
@@ -140,7 +142,12 @@ func (l *Ledger) commit(u *Update, certificate *cert.Quorum) error {
 		return err
 	}
 	for number := 0; number < len(u.firsts)-1 && l.failed == nil; number++ {
-		l.failed = l.putPages(u.base.Pages+uint64(number*slicePages), u.slice(number))
+		pages, hashed := u.slice(number), u.pages[min(number*slicePages, len(u.pages)):]
+		if !slices.EqualFunc(pages, hashed[:min(len(hashed), slicePages)], func(a, b page) bool { return a.hash == b.hash }) {
+			l.failed = fmt.Errorf("slice %d of checkpoint %d is not as it was hashed", number, u.Checkpoint.Number)
+			break
+		}
+		l.failed = l.putPages(u.base.Pages+uint64(number*slicePages), pages)
 	}
 	if l.failed == nil {
 		l.failed = l.step(&cert.CertifiedCheckpoint{Checkpoint: u.Checkpoint, Certificate: certificate}, u.change)
