@@ -38,6 +38,34 @@ func TestAWatchWhoseCommandLineIsEditedDeliversWhatWasWaiting(t *testing.T) {
 	}
 }
 
+func TestEachOfTwoWatchesThatAreMendedInTurnDeliversWhatWasWaiting(t *testing.T) {
+	u := clitest.NewUser(t)
+	thief := u.Elsewhere()
+	thief.Want(exit.OK, "claim", "shop")
+	for _, broken := range []string{"false mail", "false page", "false mail"} { // The first runs on, so the second is no edit of it.
+		watchUntil(u, "watching", "shop", "--like", "paypal", "--exec", broken)
+	}
+	thief.Want(exit.OK, "add", "shop", "@ A 192.0.2.1")
+	thief.Want(exit.OK, "claim", "paypa1")
+	clitest.Must(0, u.Cluster.Client().AwaitCheckpoints(t.Context()))
+	for _, mailbox := range []string{u.File("mail"), u.File("pager")} {
+		watchUntil(u, "watching", "shop", "--like", "paypal", "--exec", "cat >> "+mailbox)
+		if got, _ := os.ReadFile(mailbox); !strings.Contains(string(got), "shop.ark version 2") || !strings.Contains(string(got), "paypa1.ark") {
+			t.Errorf("%s gets:\n%s", mailbox, got)
+		}
+	}
+}
+
+func TestACommandThatFailsOnceStillGetsTheWholeReport(t *testing.T) {
+	u := clitest.NewUser(t)
+	u.Want(exit.OK, "claim", "shop")
+	u.SetElsewhere("@ A 203.0.113.66\n")
+	watchUntil(u, "watching", "shop", "--exec", "! mkdir "+u.File("once")+" 2>/dev/null && cat >> "+u.File("mailbox"))
+	if got, _ := os.ReadFile(u.File("mailbox")); !strings.Contains(string(got), "203.0.113.66") {
+		t.Errorf("the command gets:\n%s", got)
+	}
+}
+
 func TestACommandThatRefusesLongReportsHearsOfEveryEvent(t *testing.T) {
 	u := clitest.NewUser(t)
 	thief, mailbox := u.Elsewhere(), u.File("mailbox")

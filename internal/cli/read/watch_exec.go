@@ -75,7 +75,10 @@ func (a *App) deliver(ctx context.Context, p *parcels, limit time.Duration) {
 		}
 		err := a.runCommand(ctx, report)
 		if short := p.events[0].short; err != nil && count == 1 && len(short) > 0 && ctx.Err() == nil {
-			err = a.runCommand(ctx, short)
+			// The failure may have had nothing to do with the text, so the whole is offered again once the command works.
+			if err = a.runCommand(ctx, short); err == nil {
+				_ = a.runCommand(ctx, report) // If it is refused again, the short form has to do.
+			}
 		}
 		if err == nil {
 			p.events, p.most = p.events[count:], 2*count

@@ -25,23 +25,31 @@ func (p *watchPlace) inherit() error {
 	if err != nil {
 		return err
 	}
-	p.Names = map[string]reportedName{}
+	p.Names, p.Replaces = map[string]reportedName{}, map[string]record.Digest{}
 	cursors := map[string]client.Cursor{}
 	var fromStart []string
+	slices.SortFunc(others, func(a, b *watchPlace) int { return a.touched.Compare(b.touched) })
 	for _, other := range others {
-		// A place that was left long ago would repeat all that has happened since. So it counts no more for what its heirs hold.
+		// A place that was left long ago would repeat all that has happened since, so it counts no more once it has an heir.
+		// But a home may have several watches of one name, and each must find what was waiting when it is mended. So an heir
+		// replaces only one place, which is the one that has been still for longest.
 		sum := other.sum()
-		heirs := slices.DeleteFunc(slices.Clone(others), func(h *watchPlace) bool { return !slices.Contains(h.After, sum) })
-		p.After = append(p.After, sum)
+		counts := func(subject string, isHeld func(*watchPlace) bool) bool {
+			if slices.ContainsFunc(others, func(heir *watchPlace) bool { return heir.Replaces[subject] == sum && isHeld(heir) }) {
+				return false
+			}
+			p.Replaces[subject] = cmp.Or(p.Replaces[subject], sum)
+			return true
+		}
 		for name, r := range other.Names {
 			had, found := p.Names[name]
 			isEarlier := !found || cmp.Or(cmp.Compare(r.Rescue, had.Rescue), cmp.Compare(r.Version, had.Version)) < 0
-			if isEarlier && !slices.ContainsFunc(heirs, func(h *watchPlace) bool { return h.hasName(name) }) {
+			if counts(name, func(heir *watchPlace) bool { return heir.hasName(name) }) && isEarlier {
 				p.Names[name] = r
 			}
 		}
 		for _, word := range p.Words {
-			if !other.hasWord(word) || slices.ContainsFunc(heirs, func(h *watchPlace) bool { return h.hasWord(word) }) {
+			if !other.hasWord(word) || !counts("like "+word, func(heir *watchPlace) bool { return heir.hasWord(word) }) {
 				continue
 			}
 			had, found := cursors[word]

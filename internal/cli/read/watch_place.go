@@ -23,8 +23,9 @@ type watchPlace struct {
 	Cursor client.Cursor           `json:"cursor,omitempty"` // of the search for look-alikes
 	Names  map[string]reportedName `json:"names,omitempty"`
 	Words  []string                `json:"words,omitempty"`
-	Past   bool                    `json:"past,omitempty"`  // the words have been sought from the registry's first claim
-	After  []record.Digest         `json:"after,omitempty"` // the places from which this one began: see inherit
+	Past   bool                    `json:"past,omitempty"` // the words have been sought from the registry's first claim
+	// Replaces has, for each name and word, the place whose watch this one is taken to be an edit of: see inherit.
+	Replaces map[string]record.Digest `json:"replaces,omitempty"`
 
 	path      string // empty for a watch that keeps no place
 	exists    bool
