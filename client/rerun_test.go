@@ -49,6 +49,36 @@ func TestADraftWithItsOwnIDIsSavedOnceThoughEachCallReadsTheNameAnew(t *testing.
 	})
 }
 
+func TestADraftWithItsOwnIDIsKnownWhateverHasBecomeOfTheOwnerAndTheData(t *testing.T) {
+	both := record.Owner{Threshold: 1, Keys: []record.PublicKey{alice.Public(), bob.Public()}}
+	type change = func(*record.Content)
+	edit := func(data string) change { return func(next *record.Content) { next.Data = []byte(data) } }
+	give := func(to record.Owner) change { return func(next *record.Content) { next.Give(to) } }
+	for name, steps := range map[string]struct{ request, later change }{
+		"a transfer with data, then data": {func(next *record.Content) { give(both)(next); edit("; a")(next) }, edit("; b")},
+		"a transfer, then data":           {give(both), edit("; b")},
+		"a transfer, then a memo":         {give(both), func(next *record.Content) { next.Memo = []byte("memo") }},
+		"an edit, then a key":             {edit("; a"), give(both)},
+		"an edit, then a sale":            {edit("; a"), give(sole(bob))},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				ctx, _, c := start(t, inproc.Options{})
+				newest := must(c.Claim(ctx, "a.ark", sole(alice), nil, alice))
+				for i, step := range []change{steps.request, steps.later, steps.request} {
+					next := newest.Certified.Record.Next()
+					step(&next)
+					next.Request = record.RequestID{byte(1 + i%2)}
+					newest = must(c.SignAndSave(ctx, newest.Certified.Record, next, alice))
+				}
+				if !newest.Earlier || newest.Certified.Record.Version != 2 {
+					t.Errorf("the retry is told version %d", newest.Certified.Record.Version)
+				}
+			})
+		})
+	}
+}
+
 // The roster changes during the call, and a co-owner writes before it ends.
 func TestAReclaimThatIsSavedAndOvertakenIsNotCalledLost(t *testing.T) {
 	simulate(t, func(t *testing.T) {

@@ -10,7 +10,7 @@
 | The id is there under other keys | Cannot tell, with exit code 3. | A change of key and a sale look alike in a history. Exit code 7 would have scripts add the `--from` of its message by themselves, and so write twice. |
 | A run has nothing to do | It saves a version with its id. | A note in the home does not reach another machine. It is enough for a bulk job with a drawn word, so an edited export still writes only the rows that changed. |
 | It has nothing to do, and can no longer sign | It is refused. | Exit code 0 or 11 would let the retry hand over a name that has come back. Distrusting every earlier transfer would refuse each new word that means it. |
-| A version in format 1 is as a row asks | Cannot tell, unless this home wrote it. | Without that exception, a script that switches between two addresses would be refused for good after the upgrade. |
+| A version in format 1 is as a row asks | Cannot tell. A script that goes back to data from before the amendment needs a `from` column. | The home that wrote that version was exempt at first. But [a run elsewhere may have been idle there](bugs/idle-row-undoes-a-change-in-format-1.md). |
 | How far back? | To the first version, or to format 1. | A note of how far a home has searched does not help a new word, unless it lists every id. The times below did not call for that. |
 | A job sets A, B and A | The third is `superseded`, with exit code 11. | 95d457b7 wrote it, and so repeated both files of a retried script. Exit code 11 for every row whose name has moved on would fail a true retry after a colleague's edit. |
 | Which ids do the libraries search for? | Those that the caller has chosen. | To search for a random one would make every `Set` read a history. |

@@ -117,14 +117,8 @@ func (ch *Change) couldHaveMade(before, r *record.Record) bool {
 // couldHaveMadeInFormat1 reports whether a run from before records had ids could have signed the version r, or found
 // nothing to do there, with any keys.
 func (ch *Change) couldHaveMadeInFormat1(before, r *record.Record) bool {
-	switch {
-	case r.Format != record.Format1 || !ch.isHeldBy(r):
-		return false
-	case ch.Verb == Claim || ch.Verb == Set:
-		// A caller that has written that version would have this request's entry, if the version were its work.
-		return ch.kept(r.Version, r.Digest()) == nil
-	}
-	return before.Held() && !before.Owner.Equal(r.Owner)
+	hasChangedHands := before.Held() && !before.Owner.Equal(r.Owner)
+	return r.Format == record.Format1 && ch.isHeldBy(r) && (ch.Verb == Claim || ch.Verb == Set || hasChangedHands)
 }
 
 // isHeldBy reports whether a version is known to be as the change asks, without running Revise.

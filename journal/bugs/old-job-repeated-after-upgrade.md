@@ -10,6 +10,6 @@
 
 **The fix.** For a row of a named job, a version in format 1 that is as the row asks makes the answer to [whether a request has run](../has-it-run.md) "cannot tell". The row is refused, unless the name is as it asks now. A single command with `--job` never ran in format 1, so it is not affected.
 
-**The cost.** A new job that puts back data from before the amendment needs a `from` column, unless its home has the certificate of that version.
+**The cost.** A new job that puts back data from before the amendment needs a `from` column.
 
 **The test.** `TestAJobFromBeforeTheAmendmentIsNotRepeatedAfterIt` in internal/cli/bulk.

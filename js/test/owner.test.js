@@ -700,6 +700,10 @@ test('a write whose word is in the history is not made again, whichever of the o
     assert.deepEqual(outcomes.map(({ record, earlier }) => [record.digest, earlier]), [[edit.digest, true], [sale.digest, true]]);
   }
   for (const request of ['edit', 'buyer’s']) assert.ok((await finish(client.set(back, utf8('; b'), [owner], { request }))) instanceof LostError);
+  // An edit is known though the name has another owner by now, and a call that changes nothing does not pass for it.
+  const handedOn = { ...back, owner: sold, data: utf8('; a') };
+  assert.equal((await finish(client.set(handedOn, utf8('; a'), [owner], { request: 'edit' }))).record.digest, edit.digest);
+  assert.ok((await finish(client.set(back, back.data, [owner], { request: 'edit' }))) instanceof LostError);
   assert.equal(calls.length, 0);
   assert.equal((await finish(client.set(back, utf8('; b'), [owner], { request: 'new' }))).record.version, back.version + 1);
   history.length = 1;

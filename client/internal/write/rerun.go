@@ -1,6 +1,7 @@
 package write
 
 import (
+	"bytes"
 	"context"
 
 	"github.com/ark-registry/ark/client/internal/fault"
@@ -16,13 +17,18 @@ func (wr *Writer) earlierRun(
 	if next.Request.IsZero() || next.HasNewRequest() {
 		return nil, nil
 	}
-	request := rerun.Request{ID: next.Request, Keys: record.PublicKeys(keys)}
-	if !next.Owner.Equal(from.Owner) || next.SameAsked(&from.Content) { // A transfer that has been made now looks idle.
+	request := rerun.Request{ID: next.Request, Keys: record.PublicKeys(keys), MayTransfer: from.Held()}
+	if from.Free() {
 		request.Gives = &next.Owner
 	}
-	answer, r, err := request.HasRun(from, func(later *record.Record) ([]*record.Record, error) {
+	older := func(later *record.Record) ([]*record.Record, error) {
 		return wr.reader.Versions(ctx, later.Name, later.Version-1, later.Prev)
-	})
+	}
+	answer, r, err := request.HasRun(from, older)
+	var isSame bool
+	if answer == rerun.Yes {
+		isSame, err = isSameChange(from, next, r, older)
+	}
 	if answer == rerun.No {
 		return nil, nil
 	} else if err != nil {
@@ -32,10 +38,26 @@ func (wr *Writer) earlierRun(
 	if err != nil {
 		return nil, fault.Undetermined("an earlier call may have saved this request, and its certificate could not be read", err)
 	}
-	// A transfer passes on whatever data the name has by then, so only an edit or a claim is known by its data.
-	isSame := r.SameAsked(next) || from.Held() && request.Gives != nil
-	if answer != rerun.Yes || !isSame {
+	if !isSame {
 		return nil, &fault.LostError{Certified: certified}
 	}
 	return &Outcome{Certified: certified, Earlier: true}, nil
+}
+
+// isSameChange reports whether the record of an earlier call has made the change that a draft makes to from. Whatever
+// the draft leaves as it is may have been changed by others in between.
+func isSameChange(
+	from *record.Record, next *record.Content, earlier *record.Record, older func(*record.Record) ([]*record.Record, error),
+) (bool, error) {
+	hasOwner, hasData := earlier.Owner.Equal(next.Owner), bytes.Equal(earlier.Data, next.Data)
+	if !next.SameAsked(&from.Content) {
+		hasMemo := bytes.Equal(earlier.Memo, next.Memo) || bytes.Equal(from.Memo, next.Memo)
+		return hasMemo && (hasOwner || from.Owner.Equal(next.Owner)) && (hasData || bytes.Equal(from.Data, next.Data)), nil
+	}
+	if hasData || !hasOwner {
+		return hasData, nil
+	}
+	// The draft changes nothing now, and the data has been another since. So only a transfer can have been the same.
+	before, err := older(earlier)
+	return err == nil && !before[0].Owner.Equal(earlier.Owner), err
 }

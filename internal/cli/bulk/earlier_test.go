@@ -53,8 +53,9 @@ func TestAJobFromBeforeTheAmendmentIsNotRepeatedAfterIt(t *testing.T) {
 		wantText(t, said, "an earlier run may have made this change")
 	}
 	u.WantVersion(u.Cluster.Client(), 3)
-	// The home that wrote the old version knows that it was not this job's.
-	wantText(t, run(u, exit.OK, "set", "name,data\nwiki,; a\n", "--job", "new"), "wiki.ark,saved,4")
+	// Even the home that wrote the old version cannot know that no run elsewhere has found nothing to do there.
+	run(u, exit.Lost, "set", "name,data\nwiki,; a\n", "--job", "idle")
+	wantText(t, run(u, exit.OK, "set", "name,from,data\nwiki,3,; a\n", "--job", "idle"), "wiki.ark,saved,4")
 }
 
 func TestAJobWithADrawnWordWritesNoRowThatHasNothingToDo(t *testing.T) {
