@@ -39,7 +39,8 @@ async function foreseeManaged(registry, includer, manager, text) {
   const { futile, harms } = compare(before, after, true);
   const [had, has] = [exactText(manager), text].map((included) => includeOf(manager.name, included)?.name);
   if (has && has !== had) futile.push(`the records of ${has} would not be served for ${includer.name}, since a manager cannot have a manager`);
-  return { futile, warnings: harms };
+  const doubled = after.managed.filter(({ host }) => host.endsWith(`.ark.${includer.name}.`) && !before.managed.some((old) => old.host === host));
+  return { futile, warnings: [...harms, ...doubled.map(({ host }) => `a host would be served as ${host.slice(0, -1)}. Write only the part before ${includer.name}`)] };
 }
 
 /**

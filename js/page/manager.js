@@ -19,6 +19,12 @@ import { unicode, visible } from './text.js';
 const unreleasedUpTo = new Map();
 
 /**
+ * The walks that are under way. Several parts of the page ask about one line at once.
+ * @type {Map<string, Promise<boolean>>}
+ */
+const walks = new Map();
+
+/**
  * Follows the $INCLUDE line of a saved record's text, or of an edit of that text. A line that is new has no pin yet.
  * @type {(registry: Registry, saved: Version, include: import('../owner/include.js').Include) => Promise<{newest: Version | null, pin: string | null, inForce: boolean}>}
  */
@@ -27,7 +33,10 @@ async function follow(registry, saved, include) {
   const pin = line === JSON.stringify(includeOf(saved.name, exactText(saved))) ? listedPin(saved, include.name) : null;
   const newest = await registry.lookup(include.name);
   const known = unreleasedUpTo.get(line) ?? Infinity;
-  const inForce = await isInForce({ since: newest && known <= newest.version ? known : include.since, pin }, newest, pagesBefore(registry));
+  const [since, question] = [newest && known <= newest.version ? known : include.since, `${line} ${pin} ${newest?.digest}`];
+  const walk = walks.get(question) ?? isInForce({ since, pin }, newest, pagesBefore(registry)).finally(() => walks.delete(question));
+  walks.set(question, walk);
+  const inForce = await walk;
   if (newest && inForce) unreleasedUpTo.set(line, newest.version);
   return { newest, pin, inForce };
 }

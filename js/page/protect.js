@@ -148,11 +148,14 @@ async function movedText(registry, merged, own) {
 export async function planProtection(registry, record, open, preferred) {
   const chosen = chosenKeys(record, open, preferred);
   const typed = input('everyday-row').hidden ? usualManager(record.name) : typedName(input('everyday-name').value);
-  const [{ managed }, { manager, merged }] = await Promise.all([roleOf(registry, record), serviceOf(registry, record)]);
+  const [{ managed, includers }, { manager, merged }] = await Promise.all([roleOf(registry, record), serviceOf(registry, record)]);
   if (managed) throw new Error(`this name holds the records of ${unicode(managed.name)}. Protect that name, and not its manager`);
   const plan = { ...chosen, appointed: null, kept: null, dismissed: null, rest: null, leavesRecords: merged.owners.length > 0 };
   if (manager && !(await isLostWithAKey(registry, record, manager, chosen.owner.keys))) return { ...plan, kept: manager };
   if (!manager && !typed) return plan;
+  if (!manager && includers.length > 0) {
+    throw new Error(`the name ${unicode(includers[0].name)} includes this name, and would not serve the records of a manager’s manager. Leave the field for the second name empty`);
+  }
   const own = ownText(record);
   if (manager && nameProblem(usualManager(record.name, 2))) return { ...plan, dismissed: manager, rest: withManagersRecords(merged, own, manager) };
   const moved = manager ? textForSuccessor(merged, own, manager) : await movedText(registry, merged, own);
@@ -178,7 +181,7 @@ function stepsOf(record, { owner, everyday, appointed, dismissed, rest }) {
 
 /** @type {(record: NameRecord, plan: Protection) => Promise<boolean>} */
 export function askToProtect(record, plan) {
-  const { owner, keys, appointed, kept, dismissed, leavesRecords } = plan;
+  const { owner, keys, appointed, kept, dismissed, rest, leavesRecords } = plan;
   const steps = stepsOf(record, plan).filter(Boolean);
   if (steps.length === 0) throw new Error('those keys protect it already');
   const gone = besides(record.owner.keys, owner.keys);
@@ -188,6 +191,7 @@ export function askToProtect(record, plan) {
     h('ol.plan', steps),
     !sameOwner(owner, record.owner) && h('ul.keys', keys.map((key) => h('li', showKey(key)))),
     ...gone.map((key) => h('p', 'This key will no longer own it: ', h('code', checksummed(key)))),
+    rest === '' && !dismissed && record.data.length > 0 && h('p.note', 'If another name includes this one, it will lose the records that move. In that case cancel, and leave the field for the second name empty.'),
     Boolean(lapsed) && h('p.warn', 'The line that includes ', h('bdi', unicode(lapsed && lapsed.name)), ' is not in force, so none of that name’s records are served or moved. Its history shows what they were.'),
     dismissed !== null && showSuspicion(dismissed),
     ...(isForeign ? [h('p.warn', h('bdi', unicode(kept.name)), ' stays the manager. It belongs to another key, which can go on publishing records here. If you do not want that, dismiss it first.'), showOwner(kept)] : []),

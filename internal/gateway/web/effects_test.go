@@ -30,7 +30,7 @@ func (o *owner) says(text, pattern string) {
 func TestAnEditThatTheNamesOwnRecordsWouldHideIsRefused(t *testing.T) {
 	o := newSiteOwner(t, openBrowser(t))
 	o.protectElsewhere(siteText, "bakery-records", "")
-	o.choose("bakery-records", "Yours")
+	o.openManager("bakery-records")
 	o.addRecord("@", "A", "192.0.2.2")
 	o.says(o.review("#review-edit"), "^.Nothing was written.*bakery.ark. A 192.0.2.2 would not be served: the records in bakery.ark itself win")
 	o.photograph("hidden")
@@ -41,9 +41,17 @@ func TestAManagerWithAnyNameIsKnownFromTheList(t *testing.T) {
 	o := newSiteOwner(t, openBrowser(t))
 	o.protectElsewhere(siteText, "edits", "")
 	o.choose("bakery", "Shared")
-	o.choose("edits", "Yours")
+	o.openManager("edits")
 	o.addRecord("@", "A", "192.0.2.2")
 	o.says(o.review("#review-edit"), "bakery.ark. A 192.0.2.2 would not be served.*Sign anyway")
+	o.cancel()
+	o.addRecord("shop.bakery.ark", "A", "192.0.2.5")
+	o.says(o.review("#review-edit"), "served as shop.bakery.ark.bakery.ark")
+	o.cancel()
+
+	t.Log("its records do not move to a manager of its own, from where they would not be served")
+	o.openKeys(o.spares[:]...)
+	o.says(o.review("#review-protection"), "Nothing was written.*bakery.ark includes this name")
 }
 
 func TestAnEditShowsWhatElseWouldStopBeingServed(t *testing.T) {
@@ -54,7 +62,7 @@ func TestAnEditShowsWhatElseWouldStopBeingServed(t *testing.T) {
 	o.addRecord("www", "TXT", "proof")
 	const harm = "www.bakery.ark. CNAME bakery.ark., which the manager has set, would no longer be served"
 	o.says(o.review("#review-edit"), harm+".*Sign anyway")
-	o.decline()
+	o.cancel()
 
 	t.Log("so does a draft")
 	o.restartWith(o.keyPath)
@@ -70,12 +78,12 @@ func TestADismissalKeepsTheSiteUpOrSaysThatItWillNot(t *testing.T) {
 	o.openKeys(o.spares[0])
 	o.choose("bakery", "Yours")
 	o.says(o.review("#dismiss"), `192.0.2.1`)
-	o.decline()
+	o.cancel()
 	o.expect("#included pre", "bakery.ark. A 192.0.2.1")
 	o.tap("#keep-records:checked")
 	o.says(o.review("#dismiss"), "bakery.ark. A 192.0.2.1, which is kept in bakery-records.ark, would no longer be served.*Sign anyway")
 	o.photograph("going-dark")
-	o.decline()
+	o.cancel()
 	o.tap("#keep-records")
 	o.agree("#dismiss", "Sign and save")
 	o.outcome("Saved")
@@ -83,7 +91,7 @@ func TestADismissalKeepsTheSiteUpOrSaysThatItWillNot(t *testing.T) {
 	o.siteIsAt("192.0.2.1")
 
 	t.Log("an edit of the manager that has been dismissed says that it changes nothing")
-	o.choose("bakery-records", "Yours")
+	o.openManager("bakery-records")
 	o.addRecord("shop", "A", "192.0.2.5")
 	o.says(o.review("#review-edit"), "not the manager of bakery.ark now.*Sign anyway")
 }
@@ -93,7 +101,7 @@ func TestAManagerGetsNoManager(t *testing.T) {
 	o := newSiteOwner(t, openBrowser(t))
 	o.protectElsewhere("", "bakery-records", siteText)
 	o.openKeys(o.spares[:]...)
-	o.choose("bakery-records", "Yours")
+	o.openManager("bakery-records")
 	o.says(o.review("#review-protection"), "Nothing was written.*Protect that name, and not its manager")
 	o.expect("#protect-form[hidden]", "")
 	o.expect("#manager-form[hidden]", "")
@@ -101,7 +109,7 @@ func TestAManagerGetsNoManager(t *testing.T) {
 	t.Log("one that has got a manager already says where edits belong")
 	o.claimElsewhere("bakery-records-records", "")
 	o.setElsewhere("bakery-records", "$INCLUDE bakery-records-records.ark 1\n"+siteText)
-	o.choose("bakery-records-records", "Yours")
+	o.openManager("bakery-records-records")
 	o.addRecord("shop", "A", "192.0.2.5")
 	o.says(o.review("#review-edit"), "do not reach bakery.ark.*Sign anyway")
 }
@@ -110,11 +118,11 @@ func TestAManagerGetsNoManager(t *testing.T) {
 func TestTheTransferOfAManagerSaysWhatElseGoes(t *testing.T) {
 	o := newSiteOwner(t, openBrowser(t))
 	o.protectElsewhere("", "bakery-records", siteText)
-	o.choose("bakery-records", "Yours")
+	o.openManager("bakery-records")
 	o.fill("recipient", record.GenerateKey().Public().Checksummed())
 	o.says(o.review("#review-transfer"), "holds the records of bakery.ark, so its new owner will decide")
 	o.photograph("giving")
-	o.decline()
+	o.cancel()
 	o.expect("#names", "bakery-records.arkmanager of bakery.ark")
 }
 
@@ -122,7 +130,7 @@ func TestTheTransferOfAManagerSaysWhatElseGoes(t *testing.T) {
 func TestHostsInAManagerLieUnderTheNameThatItManages(t *testing.T) {
 	o := newSiteOwner(t, openBrowser(t))
 	o.protectElsewhere("", "bakery-records", siteText)
-	o.choose("bakery-records", "Yours")
+	o.openManager("bakery-records")
 	o.addRecord("shop.bakery.ark", "A", "192.0.2.5")
 	o.agree("#review-edit", "shop")
 	o.outcome("Saved")
@@ -157,7 +165,7 @@ func TestASetupThatIsTypedIsReviewedOrAskedAbout(t *testing.T) {
 	o.typeIn("#setup-site", "pages.example.net")
 	o.holds(asksBeforeLeaving)
 	o.says(o.review("#names .choose"), "Drop your changes.*pages.example.net")
-	o.decline()
+	o.cancel()
 	o.agree("#review-edit", "- @ A")
 	o.outcome("Saved")
 	o.serves("bakery.ark", dns.TypeA)

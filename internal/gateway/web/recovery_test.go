@@ -57,7 +57,7 @@ func TestASiteIsServedFromItsSetupToItsRecovery(t *testing.T) {
 		o.siteIsAt("192.0.2.2")
 
 		o.restartWith(fresh)
-		o.choose("bakery-records-2", "Yours")
+		o.openManager("bakery-records-2")
 		o.setValue("A", "192.0.2.3")
 		o.agree("#review-edit", "Sign and save")
 		o.outcome("Saved")

@@ -130,6 +130,20 @@ func (o *siteOwner) choose(name, outcome string) {
 	o.outcome(outcome)
 }
 
+// openManager waits until the page has said what the name manages, since that moves the form.
+func (o *siteOwner) openManager(name string) {
+	o.t.Helper()
+	o.choose(name, "Yours")
+	o.expect("#role p", "")
+}
+
+// cancel declines a review without aiming at its button, which moves when the manager's records arrive.
+func (o *siteOwner) cancel() {
+	o.t.Helper()
+	o.click("#review[open] .cancel")
+	o.expect("#owner:enabled", "")
+}
+
 // setValue changes the value of the first row of a type.
 func (o *siteOwner) setValue(kind, value string) {
 	o.t.Helper()
