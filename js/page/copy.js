@@ -2,7 +2,8 @@
 
 import { entries } from '../owner/include.js';
 import { exactText } from '../owner/references.js';
-import { mergeTexts, writtenIn } from './lines.js';
+import { hostsWithOtherKeys, MENDS } from './guards.js';
+import { mergeTexts, understoodIn, writtenIn } from './lines.js';
 import { unicode } from './text.js';
 import { DEFAULT_TTL } from './zone.js';
 
@@ -34,11 +35,12 @@ const ended = (text) => text.replace(/[^\n]$/, '$&\n');
 const relative = (host, origin) => (host === origin ? '@' : host.endsWith(`.${origin}`) ? host.slice(0, -origin.length - 1) : host);
 
 /**
- * Returns a text with only the records that `keeps` accepts, and with no $INCLUDE line.
- * @type {(domain: string, text: string, keeps: (record: DNSRecord) => boolean) => string}
+ * Returns a text with only the records that `keeps` accepts, and with no $INCLUDE line. Its $ORIGIN lines can go if no record that is kept needs one.
+ * @type {(domain: string, text: string, keeps: (record: import('./lines.js').Written) => boolean, keepsOrigins?: boolean) => string}
  */
-function only(domain, text, keeps) {
+function only(domain, text, keeps, keepsOrigins = true) {
   const lines = ended(text).replaceAll('\r\n', '\n').split(/(?<=\n)/);
+  for (const { words, first, end } of entries(text)) if (!keepsOrigins && words[0].toUpperCase() === '$ORIGIN') lines.fill('', first, end);
   let lastKept = '';
   for (const record of writtenIn(domain, text)) {
     const { host, type, origin, inherits, first, end } = record;
@@ -79,27 +81,50 @@ function servesTheSame(before, own, included, lapsed) {
 const ownLapsed = ({ lapsed, owners }) => lapsed.filter((host) => owners.some(({ server }) => server === host));
 
 /** @type {(manager: Version) => Error} */
-const uncopied = ({ name }) => new Error(`the records of ${unicode(name)} cannot be copied, since they do not fit or are not plain text. The manager can be dismissed only without keeping them`);
+const uncopied = ({ name }) => new Error(`the records of ${unicode(name)} cannot be copied, since they do not fit, are not plain text, or would change a host’s keys. The manager can be dismissed only without keeping them`);
+
+/** @type {(domain: string, records: DNSRecord[]) => string} */
+const linesOf = (domain, records) => records.map(({ host, type, value }) => `${relative(host, `${domain}.`)} ${type} ${value}\n`).join('');
 
 /**
- * Returns a name's own text, which has no $INCLUDE line, followed by all that its manager has added to what is served. It throws if it cannot.
- * @type {(merged: Merged, own: string, manager: Version) => string}
+ * Adds to a copy the guards that keep the keys of the owner's hosts as they were. It returns null if none can.
+ * @type {(before: Merged, copy: string) => string | null}
  */
-export function withManagersRecords(merged, own, manager) {
-  const { domain, served, owners, offered, managed } = merged;
-  if (managed.length === 0) return own;
+function withKeysKept(before, copy) {
+  /** @param {string} text */
+  const alone = (text) => mergeTexts(before.domain, text, '', ownLapsed(before));
+  let text = copy;
+  for (const mend of MENDS) {
+    const after = alone(text);
+    text += linesOf(before.domain, hostsWithOtherKeys(before, after).filter((host) => !host.startsWith('*.')).flatMap((host) => mend(after, host)));
+  }
+  return fits(text) && hostsWithOtherKeys(before, alone(text)).length === 0 ? text : null;
+}
+
+/**
+ * Returns a name's own text, which has no $INCLUDE line, followed by what its manager has added to what is served. It throws if it cannot.
+ * `skipped` has the manager's records that the page does not understand, and so leaves out.
+ * @type {(served: Merged, own: string, manager: Version) => {text: string, skipped: string[]}}
+ */
+export function withManagersRecords({ domain, lapsed }, own, manager) {
+  const isUnderstood = understoodIn(domain, exactText(manager));
+  const skipped = writtenIn(domain, exactText(manager)).filter((record) => record.type !== '$INCLUDE' && !isUnderstood(record)).map(spelt);
+  const understood = only(domain, exactText(manager), isUnderstood, false);
+  const merged = mergeTexts(domain, own, understood, lapsed);
+  const { served, owners, managed } = merged;
+  if (managed.length === 0) return { text: own, skipped };
   const directives = entries(own).map(({ words }) => words[0].toUpperCase());
-  const guards = served.filter((record) => !owners.includes(record) && !managed.includes(record));
-  const between = [
+  const copy = [
     directives.includes('$ORIGIN') ? `$ORIGIN ${domain}.\n` : '',
     directives.includes('$TTL') ? `$TTL ${DEFAULT_TTL}\n` : '',
-    ...guards.map(({ host, type, value }) => `${relative(host, `${domain}.`)} ${type} ${value}\n`),
+    linesOf(domain, served.filter((record) => !owners.includes(record) && !managed.includes(record))),
+    only(domain, understood, (record) => managed.map(spelt).includes(spelt(record))),
   ].join('');
   const starts = [ended(own), ...copiesOf(domain, own, owners, served)]; // The line of a server that has lapsed would hide its host's guard.
-  const copies = copiesOf(domain, exactText(manager), offered, managed);
-  const text = starts.flatMap((start) => copies.map((copy) => start + between + copy)).find((whole) => servesTheSame(merged, whole, '', ownLapsed(merged)));
-  if (!isText(manager) || text === undefined) throw uncopied(manager);
-  return text;
+  const whole = starts.map((start) => start + copy).find((text) => servesTheSame(merged, text, '', ownLapsed(merged)));
+  const text = isText(manager) && whole && withKeysKept(merged, whole);
+  if (!text) throw uncopied(manager);
+  return { text, skipped };
 }
 
 /** @type {(domain: string, text: string) => string} */

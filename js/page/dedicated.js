@@ -4,8 +4,12 @@
 import { includeOf } from '../owner/include.js';
 import { exactText, listedPin } from '../owner/references.js';
 import { heldUnder, isName } from '../src/record.js';
+import { versionsBack } from './history.js';
 import { managerOf } from './manager.js';
 import { unicode } from './text.js';
+
+/** Bounds the history that a stranger can have a manager read. */
+const MOST_VERSIONS = 1024;
 
 /** @typedef {import('./history.js').Version} Version */
 /** @typedef {import('./history.js').Registry} Registry */
@@ -54,12 +58,28 @@ export function dedicatedTo(record) {
 }
 
 /**
- * A manager's spelling counts only if the two share a key, or a stranger could claim that name, include the manager, and have its edits refused.
+ * Reports whether a manager looks as if it were there for one name. Anybody can arrange that for a name of their own.
  * @type {(manager: Version, to: Version) => boolean}
  */
-export function isDedicated(manager, to) {
+export function seemsDedicated(manager, to) {
   const seeming = dedicatedTo(manager);
   return seeming?.name === to.name && (seeming.isSaid || manager.owner.keys.some((key) => to.owner.keys.includes(key)));
+}
+
+/**
+ * Reports whether a key of the manager's has signed a version of a name that has included the manager ever since. To be listed among its
+ * keys is not enough: a stranger could claim the name, list any public key, and have the manager's edits refused.
+ * @type {(registry: Registry, manager: Version, to: Version) => Promise<boolean>}
+ */
+async function hasAppointed(registry, manager, to) {
+  /** @param {Version} version */
+  const lacksLine = (version) => includeOf(to.name, exactText(version))?.name !== manager.name;
+  const versions = to.version > MOST_VERSIONS ? [] : await versionsBack(registry, to, lacksLine);
+  return versions.some((version, i) => {
+    const { keys } = versions[i + 1]?.owner.keys.length ? versions[i + 1].owner : version.owner;
+    const { shares } = /** @type {Version & {shares: {key: number}[]}} */ (version);
+    return !lacksLine(version) && shares.some(({ key }) => manager.owner.keys.includes(keys[key]));
+  });
 }
 
 /**
@@ -98,10 +118,12 @@ export async function roleOf(registry, record) {
   const seeming = dedicatedTo(record);
   const names = [...new Set([seeming?.name ?? [], includersSeen(record.name)].flat())];
   const read = await Promise.all(names.map((name) => readIncluder(registry, name, record)));
-  const includers = read.flatMap((other) => (other.record && other.includes ? [other.record] : []));
-  const managed = includers.find((other) => isDedicated(record, other)) ?? null;
+  const all = read.flatMap((other) => (other.record && other.includes ? [other.record] : []));
+  const likely = all.find((other) => seemsDedicated(record, other));
+  const managed = likely && (seeming?.isSaid || (await hasAppointed(registry, record, likely))) ? likely : null;
+  const includers = all.filter((other) => other === managed || includersSeen(record.name).includes(other.name));
   if (managed) return { domain: managed.name, managed, includers, doubts: await doubtsOf(registry, managed) };
-  const isDismissed = seeming && read[0].record && isDedicated(record, read[0].record);
+  const isDismissed = seeming && read[0].record && !read[0].includes && seemsDedicated(record, read[0].record);
   const doubts = isDismissed ? [`This name is not the manager of ${unicode(seeming.name)} now, so its records are not served there.`] : [];
   return { domain: record.name, managed, includers, doubts };
 }

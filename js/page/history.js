@@ -54,6 +54,16 @@ export function pagesBefore(registry) {
 }
 
 /**
+ * Returns the versions from a verified one back to the first that `isLast` accepts, or else to version 1.
+ * @type {(registry: Registry, newest: Version, isLast: (version: Version) => boolean) => Promise<Version[]>}
+ */
+export async function versionsBack(registry, newest, isLast) {
+  const [versions, before] = [[newest], pagesBefore(registry)];
+  while (!versions.some(isLast) && versions[versions.length - 1].version > 1) versions.push(...(await before(versions[versions.length - 1])));
+  return versions.slice(0, versions.findIndex(isLast) + 1 || undefined);
+}
+
+/**
  * Puts the dates of a version and of those before it into their elements. No proof covers them, and a history is of use without them.
  * @type {(registry: Registry, from: Version, stamps: Map<number, HTMLElement>) => Promise<void>}
  */

@@ -12,7 +12,7 @@ import { ask } from './dialog.js';
 import { $, h } from './dom.js';
 import { serviceOf } from './effects.js';
 import { showChanges, showOwner } from './record.js';
-import { besides, isLostWithAKey, ownText, showSuspicion } from './recovery.js';
+import { besides, isLostWithAKey, ownText, showSkipped, showSuspicion } from './recovery.js';
 import { sameOwner } from './sent.js';
 import { canChange } from './standing.js';
 import { count, typedName, unicode, visible } from './text.js';
@@ -42,6 +42,7 @@ const MANAGERS_TRIED = 9;
  * @property {NameRecord | null} kept the manager that stays
  * @property {NameRecord | null} dismissed the manager that a lost key holds
  * @property {string | null} rest the name's new text, beside any $INCLUDE line, or null if that is not written
+ * @property {string[]} [skipped] the dismissed manager's records that are not copied
  * @property {boolean} leavesRecords whether the name keeps records of its own, which win over a manager's
  */
 
@@ -157,7 +158,10 @@ export async function planProtection(registry, record, open, preferred) {
     throw new Error(`the name ${unicode(includers[0].name)} includes this name, and would not serve the records of a manager’s manager. Leave the field for the second name empty`);
   }
   const own = ownText(record);
-  if (manager && nameProblem(usualManager(record.name, 2))) return { ...plan, dismissed: manager, rest: withManagersRecords(merged, own, manager) };
+  if (manager && nameProblem(usualManager(record.name, 2))) {
+    const { text, skipped } = withManagersRecords(merged, own, manager);
+    return { ...plan, dismissed: manager, rest: text, skipped };
+  }
   const moved = manager ? textForSuccessor(merged, own, manager) : await movedText(registry, merged, own);
   const appointed = await chooseManager(registry, record, typed, chosen.everyday, moved ?? dedication(record.name));
   return manager || !moved ? { ...plan, appointed, dismissed: manager, rest: own } : { ...plan, appointed, rest: '', leavesRecords: false };
@@ -193,6 +197,7 @@ export function askToProtect(record, plan) {
     ...gone.map((key) => h('p', 'This key will no longer own it: ', h('code', checksummed(key)))),
     rest === '' && !dismissed && record.data.length > 0 && h('p.note', 'If another name includes this one, it will lose the records that move. In that case cancel, and leave the field for the second name empty.'),
     Boolean(lapsed) && h('p.warn', 'The line that includes ', h('bdi', unicode(lapsed && lapsed.name)), ' is not in force, so none of that name’s records are served or moved. Its history shows what they were.'),
+    ...showSkipped(plan.skipped ?? []),
     dismissed !== null && showSuspicion(dismissed),
     ...(isForeign ? [h('p.warn', h('bdi', unicode(kept.name)), ' stays the manager. It belongs to another key, which can go on publishing records here. If you do not want that, dismiss it first.'), showOwner(kept)] : []),
     Boolean(leavesRecords && (appointed || kept)) && h('p.warn', ownRecordsWin(record.name)),

@@ -6,9 +6,9 @@ import { exactText } from '../owner/references.js';
 import { isText, withManagersRecords } from './copy.js';
 import { h } from './dom.js';
 import { serviceOf } from './effects.js';
-import { pagesBefore } from './history.js';
+import { versionsBack } from './history.js';
 import { showChanges } from './record.js';
-import { unicode } from './text.js';
+import { unicode, visible } from './text.js';
 
 /** A registrar's plan, which an owner keeps on purpose when the registrar's key leaves the name. */
 const PLAN = /^plan-[a-z2-7]{16}[0-9a-f]{40}\.ark$/;
@@ -20,17 +20,8 @@ const PLAN = /^plan-[a-z2-7]{16}[0-9a-f]{40}\.ark$/;
 export const besides = (keys, others) => keys.filter((key) => !others.includes(key));
 
 /**
- * Returns the versions from a verified one back to the first that `isLast` accepts, or else to version 1.
- * @type {(registry: Registry, newest: Version, isLast: (version: Version) => boolean) => Promise<Version[]>}
- */
-async function versionsBack(registry, newest, isLast) {
-  const [versions, before] = [[newest], pagesBefore(registry)];
-  while (!versions.some(isLast) && versions[versions.length - 1].version > 1) versions.push(...(await before(versions[versions.length - 1])));
-  return versions.slice(0, versions.findIndex(isLast) + 1 || undefined);
-}
-
-/**
- * Reports whether one of some keys holds a name's manager, or held it when it was appointed, since a thief can move it to a key of their own.
+ * Reports whether one of some keys has held a name's manager at any time since it was appointed. Who holds it now shows nothing, since a
+ * thief can write its records and then give it to any key.
  * @type {(registry: Registry, record: Version, manager: Version, gone: string[]) => Promise<boolean>}
  */
 async function isHeldByAny(registry, record, manager, gone) {
@@ -39,16 +30,15 @@ async function isHeldByAny(registry, record, manager, gone) {
   if (gone.length === 0 || PLAN.test(manager.name)) return false;
   if (hasGone(manager)) return true;
   const since = includeOf(record.name, exactText(record))?.since;
-  return (await versionsBack(registry, manager, ({ version }) => version === since)).slice(-1).some(hasGone);
+  return (await versionsBack(registry, manager, ({ version }) => version === since)).some(hasGone);
 }
 
 /**
- * Reports whether a manager is in the power of a key that has shared the name since its claim, and is not among those that are kept.
+ * Reports whether a manager has been held by a key that has shared the name since its claim, and is not among those that are kept.
  * Such a key may be lost or stolen. One that owned the name alone signed it away itself, and may be meant to go on managing it.
  * @type {(registry: Registry, record: Version, manager: Version, kept: string[]) => Promise<boolean>}
  */
 export async function isLostWithAKey(registry, record, manager, kept) {
-  if (besides(manager.owner.keys, kept).length === 0) return false;
   const history = await versionsBack(registry, record, ({ owner }) => owner.keys.length === 0);
   return isHeldByAny(registry, record, manager, besides(history.flatMap(({ owner }) => (owner.keys.length > 1 ? owner.keys : [])), kept));
 }
@@ -65,6 +55,10 @@ export function ownText(record) {
 /** @type {(manager: Version) => HTMLElement} */
 export const showSuspicion = ({ name }) => h('p.warn', 'A key that is no longer to own this name has held ', h('bdi', unicode(name)), '. If that key was stolen, the thief may have changed these records, so check each.');
 
+/** @type {(skipped: string[]) => HTMLElement[]} */
+export const showSkipped = (skipped) =>
+  (skipped.length > 0 ? [h('p.warn', 'This page cannot check these records, so it does not copy them. Add those that you need afterwards:'), h('pre', visible(skipped.join('\n')))] : []);
+
 /**
  * Returns the text that a name must have before it goes to other keys, if its manager has to go too, and what its owner should know.
  * @type {(registry: Registry, record: Version, kept: string[]) => Promise<{text: string | null, notes: HTMLElement[]}>}
@@ -76,9 +70,9 @@ export async function planHandover(registry, record, kept) {
   const { manager, merged } = service;
   const other = h('bdi', unicode(manager.name));
   if (await isLostWithAKey(registry, record, manager, kept)) {
-    const text = withManagersRecords(merged, ownText(record), manager);
+    const { text, skipped } = withManagersRecords(merged, ownText(record), manager);
     const plan = h('p', 'It dismisses the manager ', other, ' and keeps its records, so the site stays up. If this is interrupted, open the name and transfer it again.');
-    return { text, notes: [h('h3', 'First'), plan, showChanges(exactText(record), text), showSuspicion(manager)] };
+    return { text, notes: [h('h3', 'First'), plan, showChanges(exactText(record), text), ...showSkipped(skipped), showSuspicion(manager)] };
   }
   const keepsPower = besides(manager.owner.keys, kept).length > 0 && (await isHeldByAny(registry, record, manager, gone));
   return { text: null, notes: keepsPower ? [h('p.bad', 'The old key can still change this name’s records, through its manager ', other, '. Transfer that name too, or dismiss it first.')] : [] };

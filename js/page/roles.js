@@ -28,7 +28,7 @@ export function showRole(role) {
 
 /** @type {(manager: Version) => HTMLElement} */
 export const showLostManager = (manager) =>
-  h('p.bad', 'A key that no longer owns this name has held its manager, ', named(manager), ', and can still publish records here. To end that and keep the site up, protect the name again, or dismiss the manager and keep its records.');
+  h('p.bad', 'A key that no longer owns this name has held its manager, ', named(manager), ', so a thief may have written these records, and may write more. To end that and keep the site up, protect the name again, or dismiss the manager and keep its records.');
 
 /**
  * Returns an element that fills itself in with the way to edit a name whose keys are not all open, if one that is holds its manager.

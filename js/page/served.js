@@ -66,6 +66,15 @@ function isPlain(domain, host, type, words) {
 }
 
 /**
+ * Reports whether gateways certainly read a line, which begins with its absolute host, as a sound record of that host and type.
+ * @type {(domain: string, line: string) => boolean}
+ */
+export function isPlainLine(domain, line) {
+  const [start = '', host = '', type = ''] = line.match(RECORD) ?? [];
+  return isPlain(domain, host, type.toUpperCase(), wordsOf(line.slice(start.length)));
+}
+
+/**
  * Returns the lines, by index, that DNS certainly leaves out, and those that the page cannot judge. If there are neither, all is served.
  * @type {(domain: string, text: string) => {unserved: {line: number, words: string}[], unchecked: number[]}}
  */

@@ -40,7 +40,7 @@ func TestThePageCopiesRecordsSoThatGatewaysServeTheSame(t *testing.T) {
 		const merged = (own, text) => mergeTexts('shop.ark', own, text, ['`+lapsed+`']);
 		const orNull = (make) => { try { return make(); } catch { return null; } };
 		console.log(JSON.stringify((await json(process.stdin)).map(([own, text]) => [
-			...[copy.withManagersRecords, copy.textForSuccessor].map((make) => orNull(() => make(merged(own, text), own, { name: 'plan.ark', data: Buffer.from(text) }))),
+			...[(...all) => copy.withManagersRecords(...all).text, copy.textForSuccessor].map((make) => orNull(() => make(merged(own, text), own, { name: 'plan.ark', data: Buffer.from(text) }))),
 			copy.textForFirstManager(merged(own, ''), own)])));`)
 	node.Stdin = bytes.NewReader(quote(pairs))
 	var copies [][3]*string
@@ -73,13 +73,67 @@ func TestThePageCopiesRecordsSoThatGatewaysServeTheSame(t *testing.T) {
 		if strings.Contains(own, lapsed) {
 			stillLapsed = []string{lapsed}
 		}
-		compare("a dismissal", served(own, included, lapsed), served(*made[0], "", stillLapsed...), *made[0])
+		if !strings.Contains(included, "$ORIGIN") { // The page leaves out the records that follow one, and says so.
+			compare("a dismissal", served(own, included, lapsed), slices.DeleteFunc(served(*made[0], "", stillLapsed...), func(line string) bool {
+				isGuard := strings.HasSuffix(line, `""`) || strings.HasSuffix(line, "255 0 0 00")
+				return isGuard && !slices.Contains(served(own, included, lapsed), line)
+			}), *made[0])
+		}
 		compare("a recovery", served(own, included, lapsed), served(own, *made[1], stillLapsed...), *made[1])
 		if made[2] != nil {
 			compare("a protection", served(own, "", lapsed), served("", *made[2]), *made[2])
 		}
 	}
 	if refused > len(pairs)/100 {
+		t.Errorf("the page refuses to copy %d of %d managers' records", refused, len(pairs))
+	}
+}
+
+// A manager writes lines that the page may read otherwise than gateways do, and pins that the owner's aliases refuse so far.
+func TestACopyGivesAManagerNoKeyForAnOwnersHost(t *testing.T) {
+	if _, err := exec.LookPath("node"); err != nil {
+		t.Skip("needs node")
+	}
+	ours, theirs := " TLSA 3 1 1 "+strings.Repeat("aa", 32)+"\n", " TLSA 3 1 1 "+strings.Repeat("bb", 32)+"\n"
+	owns := []string{
+		"@ A 192.0.2.1\nwww CNAME @\n_443._tcp" + ours,
+		"www CNAME app\n_8443._tcp.www" + ours,
+		"@ A 192.0.2.1\n_443._tcp" + ours + "www CNAME @\n*.www CNAME app\n",
+	}
+	lines := []string{
+		"app A 192.0.2.2\n", "_443._tcp.app" + theirs, "app" + theirs, "*.www" + theirs, "*" + theirs, "* CNAME app\n", "_443._tcp m5" + theirs,
+		"_443._tcp.www SRV none\n", "_443._tcp.www CNAME app\n", "_tcp.www LOC none\n", "app HTTPS none\n", "_443._tcp.www TYPE52 \\# 4 030000bb\n", " CNAME app\n",
+	}
+	random, pairs := rand.New(rand.NewPCG(3, 5)), make([][2]string, 3000)
+	for i := range pairs {
+		pairs[i][0] = owns[i%len(owns)]
+		for range 1 + random.IntN(4) {
+			pairs[i][1] += lines[random.IntN(len(lines))]
+		}
+	}
+	node := exec.Command("node", "--input-type=module", "-e", `import { json } from 'node:stream/consumers'; import { withManagersRecords } from '../../../js/page/copy.js';
+		import { mergeTexts } from '../../../js/page/lines.js';
+		const copy = (own, text) => { try { return withManagersRecords(mergeTexts('shop.ark', own, text, []), own, { name: 'plan.ark', data: Buffer.from(text) }); } catch { return ''; } };
+		console.log(JSON.stringify((await json(process.stdin)).map((pair) => copy(...pair)).map((made) => made.text ?? made)));`)
+	node.Stdin = bytes.NewReader(quote(pairs))
+	var copies []string
+	must(0, json.Unmarshal(must(node.Output()), &copies))
+	refused := 0
+	for i, text := range copies {
+		if text == "" {
+			refused++
+			continue
+		}
+		after := zone.Serve("shop.ark", []byte(text), nil)
+		for _, host := range []string{"shop.ark.", "www.shop.ark."} {
+			isTheirs := func(pin *dns.TLSA) bool { return strings.HasPrefix(pin.Certificate, "bb") }
+			isOwners := len(zone.Serve("shop.ark", []byte(pairs[i][0]), nil).Records.Types(host)) > 0
+			if isOwners && slices.ContainsFunc(after.Keys(host, 443).Pins, isTheirs) {
+				t.Fatalf("%q includes %q. The copy %q gives the manager a key for %s", pairs[i][0], pairs[i][1], text, host)
+			}
+		}
+	}
+	if refused > len(pairs)/10 {
 		t.Errorf("the page refuses to copy %d of %d managers' records", refused, len(pairs))
 	}
 }

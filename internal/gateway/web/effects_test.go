@@ -171,3 +171,17 @@ func TestASetupThatIsTypedIsReviewedOrAskedAbout(t *testing.T) {
 	o.serves("bakery.ark", dns.TypeA)
 	o.serves("www.bakery.ark", dns.TypeCNAME, "pages.example.net.")
 }
+
+func TestAStrangerCannotMakeANameTheirManager(t *testing.T) {
+	o, stranger := newSiteOwner(t, openBrowser(t)), record.GenerateKey()
+	o.claimElsewhere("vinyl-records", siteText)
+	listed := record.Owner{Threshold: 1, Keys: []record.PublicKey{stranger.Public(), o.key.Public()}}
+	saved(t)(o.other.Claim(t.Context(), "vinyl", listed, []byte("$INCLUDE vinyl-records.ark 1\n@ NS ns.example.net.\n"), stranger))
+	o.choose("vinyl-records", "Yours")
+	o.addRecord("shop", "A", "192.0.2.5")
+	o.says(o.review("#review-edit"), "^Change vinyl-records.ark.*Sign and save")
+	o.cancel()
+	o.openKeys(o.spares[:]...)
+	o.agree("#review-protection", "Drop your changes")
+	o.expect("#review[open]", "Claim vinyl-records-records.ark")
+}

@@ -163,3 +163,20 @@ func TestAnInterruptedProtectionMovesTheNewestRecords(t *testing.T) {
 	o.hasData("bakery", "$INCLUDE bakery-records.ark 2\n")
 	o.siteIsAt("192.0.2.1")
 }
+
+func TestAManagerThatAThiefHasHeldIsReplacedWhoeverHoldsItNow(t *testing.T) {
+	for _, givesItToASpare := range []bool{false, true} {
+		o, first := newSiteOwner(t, openBrowser(t)), record.GenerateKey()
+		appointed := saved(t)(o.other.Claim(t.Context(), "bakery-records", record.Sole(first.Public()), []byte(siteText), first))
+		o.claimElsewhere("bakery", "$INCLUDE bakery-records.ark 1\n")
+		o.transferElsewhere(o.key, o.keyPath, o.spares[0], o.spares[1])
+		stolen, last := saved(t)(o.other.Transfer(t.Context(), &appointed, record.Sole(o.key.Public()), first)), record.GenerateKey().Public()
+		if givesItToASpare {
+			last = readKey(o.spares[0]).Public()
+		}
+		saved(t)(o.other.Transfer(t.Context(), &stolen, record.Sole(last), o.key))
+		o.restartWith(o.spares[0], o.spares[1], o.newKey())
+		o.choose("bakery", "Yours")
+		o.says(o.review("#review-protection"), "(?s)192.0.2.1.*Dismiss bakery-records.ark.*the thief may have changed")
+	}
+}
