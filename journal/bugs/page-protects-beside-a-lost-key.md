@@ -8,8 +8,8 @@
 
 **The cause.** The page took any `$INCLUDE` line for the owner's own, and never asked who held that name.
 
-**The fix.** [A manager is lost with a key](../../js/page/recovery.js) if a key that has left the name's several keys holds it, or held it when it was appointed. A transfer then first copies its records into the name and dismisses it. A protection copies them to a new manager. *Protect again* replaces a key in one run, and the editor warns of a name that is in this state already.
+**The fix.** [A manager is lost with a key](../../js/page/recovery.js) if a key that has left the name's several keys has held it at any time since it was appointed. A transfer then first copies its records into the name and dismisses it. A protection copies them to a new manager. *Protect again* replaces a key in one run, and the editor warns of a name that is in this state already.
 
 **The cost.** Such a transfer is two writes, and is refused while the manager cannot be read. The page gives a history 30 s. If a manager's is longer, or its records do not fit, the page can dismiss it only without keeping them.
 
-**The tests** are in internal/gateway/web: `TestATransferAwayFromALostKeyTakesItsManagerToo`, `TestProtectingReplacesAManagerThatAThiefHasMoved`, `TestASiteIsServedFromItsSetupToItsRecovery` and `TestAProtectionAndARecoveryAreFinishedAfterACutAtEachStep`. Each asks a DNS gateway.
+**The tests** are in internal/gateway/web: `TestATransferAwayFromALostKeyTakesItsManagerToo`, `TestProtectingReplacesAManagerThatAThiefHasMoved`, `TestAManagerThatAThiefHasHeldIsReplacedWhoeverHoldsItNow`, `TestASiteIsServedFromItsSetupToItsRecovery` and `TestAProtectionAndARecoveryAreFinishedAfterACutAtEachStep`.

@@ -4,6 +4,7 @@ import { compare } from '../owner/compare.js';
 import { includeOf } from '../owner/include.js';
 import { exactText, lapsedServers } from '../owner/references.js';
 import { h } from './dom.js';
+import { NO_KEY } from './guards.js';
 import { mergeTexts } from './lines.js';
 import { managerOf } from './manager.js';
 import { sentence, unicode, visible } from './text.js';
@@ -29,7 +30,10 @@ export async function serviceOf(registry, record, text = exactText(record)) {
 async function foreseeOwn(registry, record, text) {
   const [before, after] = await Promise.all([serviceOf(registry, record), serviceOf(registry, record, text)]);
   const { futile, harms, replaced } = compare(before.merged, after.merged, false);
-  return { futile, warnings: [...harms, ...replaced.map((gone) => `${gone}, which is kept in ${unicode(before.manager?.name)}, would no longer be served`)] };
+  const warnings = [...harms, ...replaced.map((gone) => `${gone}, which is kept in ${unicode(before.manager?.name)}, would no longer be served`)];
+  // A dismissal must not be refused for the manager's records that it copies, nor warned of for the guards that keep its keys out.
+  const isDismissal = before.manager && !after.manager;
+  return isDismissal ? { futile: [], warnings: [...futile.filter((line) => !line.includes(`TLSA ${NO_KEY}`)), ...warnings] } : { futile, warnings };
 }
 
 /** @type {(registry: Registry, includer: Version, manager: Version, text: string) => Promise<Forecast>} */

@@ -7,6 +7,9 @@ import { keysOf, partyOf, pinnedHost } from '../owner/visitors.js';
 const WEB_PORT = 443;
 const UNPINNED_PORT = 0;
 
+/** The value of a pin that matches no key. */
+export const NO_KEY = '255 0 0 00';
+
 /** @typedef {import('../owner/include.js').Merged} Merged */
 /** @typedef {import('../owner/include.js').DNSRecord} DNSRecord */
 
@@ -47,7 +50,7 @@ function closeOtherPorts(merged, host) {
   const names = [...new Set(['*', ...below.filter((label) => /^_\d+$/.test(label))])].map((label) => `${label}._tcp.${host}`);
   /** @param {string} name */
   const isOpen = (name) => !cutOf(served, name) && !served.some((record) => record.host === name && ['TLSA', 'CNAME'].includes(record.type));
-  return names.filter(isOpen).map((name) => ({ host: name, type: 'TLSA', value: '255 0 0 00' }));
+  return names.filter(isOpen).map((name) => ({ host: name, type: 'TLSA', value: NO_KEY }));
 }
 
 /** The ways to keep a host's keys as they were, the mildest first. Each returns the records to add. */

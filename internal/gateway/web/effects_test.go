@@ -2,6 +2,7 @@ package web_test
 
 import (
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/miekg/dns"
@@ -94,6 +95,18 @@ func TestADismissalKeepsTheSiteUpOrSaysThatItWillNot(t *testing.T) {
 	o.openManager("bakery-records")
 	o.addRecord("shop", "A", "192.0.2.5")
 	o.says(o.review("#review-edit"), "not the manager of bakery.ark now.*Sign anyway")
+}
+
+func TestADismissalClosesThePortsThatAnAliasHasNotPinned(t *testing.T) {
+	o, pin := newSiteOwner(t, openBrowser(t)), " TLSA 3 1 1 "+strings.Repeat("ab", 32)+"\n"
+	o.protectElsewhere("www CNAME app\n_8443._tcp.www"+pin, "bakery-records", "app A 192.0.2.1\n_443._tcp.app"+pin)
+	o.openKeys(o.spares[0])
+	o.choose("bakery", "Yours")
+	o.expect("#keep-records:checked", "")
+	o.agree("#dismiss", "Sign")
+	o.outcome("Saved")
+	o.serves("www.bakery.ark", dns.TypeA, "192.0.2.1")
+	o.serves("_443._tcp.www.bakery.ark", dns.TypeTLSA, "255 0 0 00")
 }
 
 // page-protects-the-manager
