@@ -1,8 +1,9 @@
 // The names whose records a name supplies, as their manager. Nothing in the registry lists them. But a name that is there to manage a single
-// other shows that in its text or its spelling, as in internal/gateway/zone/dedicated.go, and the page has seen its owner's other names.
+// other shows that in its text, its memo or its spelling, as in internal/gateway/zone/dedicated.go, and the page has seen its owner's other names.
 
 import { includeOf } from '../owner/include.js';
 import { exactText, listedPin } from '../owner/references.js';
+import { canonical } from '../src/index.js';
 import { heldUnder, isName } from '../src/record.js';
 import { versionsBack } from './history.js';
 import { managerOf } from './manager.js';
@@ -48,12 +49,26 @@ export function withRole(name, state) {
 }
 
 /**
- * Returns the name that a record seems to manage. Only a comment is its owner's own word.
+ * Returns the name that `ark protect` has put in a manager's memo.
+ * @type {(record: Version) => string | undefined}
+ */
+function namedInMemo({ memo }) {
+  try {
+    const name = JSON.parse(new TextDecoder().decode(memo)).records_of;
+    return typeof name === 'string' ? name : undefined;
+  } catch {
+    return undefined; // A program may keep what it likes there.
+  }
+}
+
+/**
+ * Returns the name that a record seems to manage. Its spelling is not its owner's word for that.
  * @type {(record: Version) => {name: string, isSaid: boolean} | null}
  */
 export function dedicatedTo(record) {
-  const [, said] = exactText(record).match(/^; (?:records of|dynamic updates for) (\S+)\r?$/m) ?? [];
-  const name = said ?? record.name.replace(/-records(?:-\d+)?\.ark$/, '.ark');
+  const [, said = namedInMemo(record)] = exactText(record).match(/^; (?:records of|dynamic updates for) (\S+)\r?$/m) ?? [];
+  const [, stem] = unicode(record.name).match(/^(.+)-records(?:-\d+)?\.ark$/) ?? [];
+  const name = said ?? (stem && canonical(stem)) ?? '';
   return name.endsWith('.ark') && isName(name) && name !== record.name ? { name, isSaid: Boolean(said) } : null;
 }
 

@@ -51,7 +51,7 @@ export class NameList {
       const now = record ?? { version: 0, owner: { threshold: 0, keys: [] } };
       if (record && record.version >= version) noteVerified(record);
       // After a reload in an outage, a name that has gone would otherwise look owned again.
-      if (now.version !== version || listed[i].later) this.holdings.noteLater(name, version, { version: now.version, owner: now.owner }, this.keys);
+      if (listed[i].later || JSON.stringify(now.owner) !== JSON.stringify(listed[i].owner)) this.holdings.noteLater(name, version, { version: now.version, owner: now.owner }, this.keys);
     }
   }
 

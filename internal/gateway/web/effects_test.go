@@ -8,6 +8,7 @@ import (
 	"github.com/miekg/dns"
 
 	"github.com/ark-registry/ark/client"
+	"github.com/ark-registry/ark/internal/gateway/zone"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -53,6 +54,22 @@ func TestAManagerWithAnyNameIsKnownFromTheList(t *testing.T) {
 	t.Log("its records do not move to a manager of its own, from where they would not be served")
 	o.openKeys(o.spares[:]...)
 	o.says(o.review("#review-protection"), "Nothing was written.*bakery.ark includes this name")
+}
+
+func TestAManagerIsKnownByItsMemoOrItsInternationalSpelling(t *testing.T) {
+	o := newSiteOwner(t, openBrowser(t))
+	o.protectElsewhere("", "edits", "")
+	from := o.newest("edits")
+	next := must(client.DraftSet(from, []byte(siteText)))
+	next.Memo = must(zone.WithDedication(nil, "bakery.ark"))
+	saved(t)(o.other.Save(t.Context(), must(next.SignWith(o.Genesis.ID(), from, o.key))))
+	o.choose("edits", "Yours")
+	o.expect("#role", "This is the manager of bakery.ark")
+
+	o.claimElsewhere("café-records", siteText)
+	o.claimElsewhere("café", "$INCLUDE "+o.newest("café-records").Name+" 1\n")
+	o.choose("café-records", "Yours")
+	o.expect("#role", "This is the manager of café.ark")
 }
 
 func TestAnEditShowsWhatElseWouldStopBeingServed(t *testing.T) {
