@@ -32,6 +32,8 @@ After a transfer the manager's pins are the owner's, so the last rule no longer 
 
 To ask about every answer that changes would break tools that count on plain DNS: a TXT record for a new host takes that host from a wildcard, and external-dns writes those all day. So a write asks only for what its text does not say. A record of the same host and type, a new alias or delegation, and the dismissal of somebody else's manager are plainly meant.
 
+A tester's leads added three cases: a claim's pins are judged too, a pin that an alias leads to needs no address, and an owner's new line for a server asks before it renews the manager's lapsed one.
+
 Nothing in the registry says which names include a name. A manager's edits are therefore judged as its customer's only if its own comment or its spelling names one, and a lookup confirms that. The spelling alone would let a stranger claim the shorter name, and have the manager's edits refused. A shared key [was no better](bugs/stranger-passes-for-the-managed-name.md), so the manager's key must have signed.
 
 ## Protection

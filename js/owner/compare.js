@@ -65,7 +65,7 @@ function judgeAdded({ before, after, byManager, writer, removed }, record, { fut
     }
   }
   const pinned = record.type === 'TLSA' && pinnedHost(record);
-  if (pinned && !addressOf(after, pinned)) {
+  if (pinned && !addressOf(after, pinned) && !after.served.some(({ type, target }) => type === 'CNAME' && target === record.host)) {
     futile.push(`no visitor could use ${describe(record)}, since ${pinned} would have no address`);
   } else if (pinned && !after.served.some((pin) => pin.host === record.host && pin.type === 'TLSA' && isUsable(pin))) {
     futile.push(`no visitor could use ${describe(record)}: it must begin with 2 or 3, then 0 or 1, then 0, 1 or 2`);
@@ -126,6 +126,9 @@ export function compare(before, after, byManager) {
     else if (isManagers) effect.harms.push(`${describe(record)}, which the manager has set, would no longer be served`);
     else if (keepsManager) effect.harms.push(`${describe(record)} would no longer be served`);
   }
+  // Where both texts have a name server, the owner's pin counts for both.
+  const revived = lackedBy(after.served, added).filter(({ server }) => keepsManager && server && before.lapsed.includes(server));
+  effect.harms.push(...revived.map((record) => `${describe(record)}, which has lapsed, would be served again, and lead to the present owner of that server’s name`));
   if (keepsManager) effect.harms.push(...judgeKeys(write));
   return { ...effect, harms: [...new Set(effect.harms)] };
 }

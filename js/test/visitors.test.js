@@ -16,10 +16,10 @@ test('a visitor accepts the keys that the proxy does', () => {
 });
 
 test('a write is judged as the commands judge it', () => {
-  for (const { why, own, included, after, byManager = false, lapsed, futile = [], harms = [], replaced = [] } of cases.writes) {
+  for (const { why, own, included, after, byManager = false, lapsed, renews, futile = [], harms = [], replaced = [] } of cases.writes) {
     const [ownAfter, includedAfter] = byManager ? [own, after] : [after, after.includes('$INCLUDE') ? included : ''];
     const before = mergeRecords('a.ark', { text: own }, { text: included }, lapsed);
-    const effect = compare(before, mergeRecords('a.ark', { text: ownAfter }, { text: includedAfter }, lapsed), byManager);
+    const effect = compare(before, mergeRecords('a.ark', { text: ownAfter }, { text: includedAfter }, renews ? [] : lapsed), byManager);
     for (const [lines, parts] of [[effect.futile, futile], [effect.harms, harms], [effect.replaced, replaced]]) {
       assert.ok(lines.length === parts.length && [...parts.keys()].every((i) => lines[i].includes(parts[i])), `${why}: ${lines}`);
     }

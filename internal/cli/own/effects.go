@@ -1,6 +1,7 @@
 package own
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -200,4 +201,16 @@ func (a *App) refuseUnserved(ctx context.Context, from *record.Record, lines []s
 		}
 		return nil
 	})
+}
+
+// checkClaimed refuses a claim's data if it has a pin that no visitor could use. With a manager that cannot be told from
+// the data alone.
+func checkClaimed(name string, data []byte) error {
+	if _, includes := zone.IncludeOf(name, data); includes || !bytes.Contains(bytes.ToLower(data), []byte("_tcp")) {
+		return nil
+	}
+	if futile := zone.Compare(zone.Serve(name, nil, nil), zone.Serve(name, data, nil), false).Futile; len(futile) > 0 {
+		return exit.Errorf(exit.Usage, "nothing was written: %s", shell.Printable(strings.Join(futile, "\n")))
+	}
+	return nil
 }

@@ -96,6 +96,9 @@ func (a *App) claimChange(f *claimFlags, args []string) (ch change, err error) {
 		return ch, err
 	}
 	ch.Data, err = a.readData(&f.dataFlags, ch.Name, args[1:])
+	if err == nil && !f.raw {
+		err = checkClaimed(ch.Name, ch.Data)
+	}
 	if err != nil {
 		return ch, err
 	}

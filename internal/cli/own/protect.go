@@ -33,6 +33,9 @@ type protection struct {
 	signers []record.Signer // the key, and the spares once they have been opened
 	current *record.Record  // the version of the name for which the steps were shown
 	appointing
+
+	includer       string // a name that includes this one, whose records must then stay in it
+	knowsIncluders bool   // the search for one has read the whole ledger
 }
 
 func (a *App) ProtectCommand() *cobra.Command {
@@ -127,7 +130,20 @@ func (p *protection) plan(ctx context.Context) error {
 	} else if err := p.checkOwner(); err != nil {
 		return err
 	}
-	return p.Briefly(ctx, func(ctx context.Context, c *client.Client) error { return p.planManager(ctx, c, p.current) })
+	planManager := func(ctx context.Context, c *client.Client) error { return p.planManager(ctx, c, p.current) }
+	if err := p.Briefly(ctx, planManager); err != nil || len(p.moved) == 0 || p.dismissed != "" {
+		return err
+	}
+	// A name that includes this one is served only this one's own records, so it would lose those that move.
+	err = p.Connected(ctx, func(ctx context.Context, c *client.Client) (err error) {
+		p.includer, p.knowsIncluders, err = p.findIncluder(ctx, c, p.current)
+		return err
+	})
+	if err != nil || p.includer == "" {
+		return err
+	}
+	p.appointing = appointing{}
+	return p.Briefly(ctx, planManager)
 }
 
 // checkOwner fails unless the name is the key's alone, or is protected by the two spares.
@@ -189,6 +205,11 @@ func (p *protection) confirm() error {
 	}
 	if len(p.moved) > 0 {
 		shell.PrintField(p.Stderr, "move", "these records to "+p.manager+"\n"+string(compose.Relative(p.name, p.moved)))
+	}
+	if p.includer != "" {
+		shell.PrintField(p.Stderr, "keep", "the records in "+p.name+", since "+p.includer+" includes it")
+	} else if len(p.moved) > 0 && p.dismissed == "" && !p.knowsIncluders {
+		p.Notef("warning: the ledger is too large to search. If any name has %s as its manager, it would lose those records: give --no-manager instead.", p.name)
 	}
 	if p.dismissed != "" {
 		shell.PrintField(p.Stderr, "dismiss", p.dismissed+". Only the records that are moved will still be served, so check those.")

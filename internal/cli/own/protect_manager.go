@@ -67,7 +67,9 @@ func (p *protection) planManager(ctx context.Context, c *client.Client, current 
 		p.dismissed = old.Name
 	}
 	if other == nil || p.isBlank(other) {
-		err = p.planMove(current, served, own)
+		if p.includer == "" {
+			err = p.planMove(current, served, own)
+		}
 		p.mustFill = other != nil && !bytes.Equal(other.Data, p.text)
 		p.planMemo(c, other)
 	}

@@ -128,6 +128,9 @@ func (b *Batch) Prepare(h *home.Home, cells Cells) (_ *Row, err error) {
 	} else if cells.Data != "" {
 		ch.Data, cellErr = a.readData(new(dataFlags), ch.Name, []string{cells.Data})
 	}
+	if b.Verb == claim && cellErr == nil {
+		cellErr = checkClaimed(ch.Name, ch.Data)
+	}
 	if b.Verb == set && !b.empty {
 		ch.check = func(from *record.Record) error {
 			return checkNotErased(from, ch.Data, &dataFlags{file: "a cell", inFile: ch.Data})

@@ -13,6 +13,7 @@ import (
 	"github.com/ark-registry/ark/internal/gateway/dnstest"
 	"github.com/ark-registry/ark/internal/gateway/zone"
 	"github.com/ark-registry/ark/internal/gateway/zone/rrtext"
+	"github.com/ark-registry/ark/internal/knownbug"
 	"github.com/ark-registry/ark/record"
 )
 
@@ -262,4 +263,29 @@ func TestAManagerIsKnownForOneWhateverBecomesOfItsText(t *testing.T) {
 	u.Want(exit.OK, "claim", "café-records")
 	u.Want(exit.OK, "appoint", "café", "café-records")
 	wantSaid(t, u.Want(exit.Usage, "add", "café-records", "@ A 192.0.2.2"), "itself win")
+}
+
+func TestAClaimHasNoPinThatNobodyCouldUse(t *testing.T) {
+	u, site := clitest.NewUser(t), dnstest.NewIdentity(t, "shop.ark", nil)
+	wantSaid(t, u.Want(exit.Usage, "claim", "shop", "@ A 192.0.2.1", "_443._tcp.ww TLSA "+site.Pin), "would have no address")
+}
+
+// protectAManager protects plan.ark, which a stranger's shop.ark includes.
+func protectAManager(t *testing.T) {
+	u, stranger := clitest.NewUser(t), record.GenerateKey()
+	u.Want(exit.OK, "claim", "plan", "www A 192.0.2.1")
+	c := u.Cluster.Client()
+	shop := clitest.Must(c.Claim(t.Context(), "shop", record.Sole(stranger.Public()), nil, stranger)).Certified.Record
+	clitest.Must(c.Set(t.Context(), shop, []byte("$INCLUDE plan.ark 1"), stranger))
+	u.Want(exit.OK, "protect", "plan", "--spare", u.File("office.key"), "--spare", u.File("safe.key"), "--yes")
+	visitor{t, zone.NewReader(c)}.wantRecords("www A 192.0.2.1")
+}
+
+func TestProtectingAManagerLeavesItsCustomersTheirRecords(t *testing.T) { protectAManager(t) }
+
+// The ledger is too large for the search, which here has no time at all.
+func TestProtectingAManagerInALargeRegistryLeavesItsCustomersTheirRecords(t *testing.T) {
+	knownbug.Expect(t, "protect-misses-a-customer", "shop.ark serves []")
+	includersPatience = 0 // The test has a process to itself.
+	protectAManager(t)
 }

@@ -123,7 +123,7 @@ func besideASecondShard(t *testing.T, deaf *atomic.Bool) *registrar {
 }
 
 // besideASilentShard returns a gateway that has read both feeds, and then hears nothing from shard 1 until deaf is
-// cleared. Its commands give up soon.
+// cleared.
 func besideASilentShard(t *testing.T) (*registrar, *atomic.Bool) {
 	t.Parallel()
 	deaf := new(atomic.Bool)
@@ -133,7 +133,6 @@ func besideASilentShard(t *testing.T) (*registrar, *atomic.Bool) {
 		must(r.reader.Claim(t.Context(), name, record.Sole(r.cfg.Key.Public()), nil, r.cfg.Key))
 	}
 	r.want(1000, domain("delete", "blog.ark", ""))
-	r.restart(func() { r.cfg.Timeout = 5 * time.Second })
 	deaf.Store(true)
 	return r, deaf
 }
@@ -156,7 +155,6 @@ func TestAShardThatGoesDownPutsOffOnlyTheDeletesInAnother(t *testing.T) {
 		t.Errorf("the reply says %q", said)
 	}
 	r.wantVersion(healthy, 1)
-	r.restart(func() { r.cfg.Timeout = time.Minute })
 	r.want(1000, domain("update", healthy, add(servers("a.example.net"))))
 	deaf.Store(false)
 	r.restart(func() { r.cfg.Client = r.cluster.Client() })

@@ -58,6 +58,12 @@ func Compare(before, after *Served, byManager bool) Effect {
 	for _, rr := range before.Written().lackedBy(after.Records).lackedBy(c.removed) {
 		c.judgeLost(rr, keepsManager)
 	}
+	// Where both texts have a name server, the owner's pin counts for both.
+	for _, rr := range after.Records.lackedBy(c.added) {
+		if ns, ok := rr.(*dns.NS); ok && slices.Contains(before.Lapsed, ns.Ns) && keepsManager {
+			note(&c.Harms, "%s, which has lapsed, would be served again, and lead to the present owner of %s", describe(rr), Registered(ns.Ns))
+		}
+	}
 	if keepsManager {
 		c.judgeKeys()
 	}
@@ -117,7 +123,8 @@ func (c *comparison) judgeAdded(rr dns.RR) {
 	}
 	if pin, ok := rr.(*dns.TLSA); ok && pinnedHost(h) != "" {
 		isUsablePin := func(rr dns.RR) bool { other, ok := rr.(*dns.TLSA); return ok && isUsable(other) }
-		if !c.after.addressOf(pinnedHost(h)).leadsSomewhere() {
+		leadsHere := func(rr dns.RR) bool { alias, ok := rr.(*dns.CNAME); return ok && alias.Target == h.Name }
+		if !c.after.addressOf(pinnedHost(h)).leadsSomewhere() && !slices.ContainsFunc(c.after.Records, leadsHere) {
 			note(&c.Futile, "no visitor could use %s, since %s would have no address", describe(pin), pinnedHost(h))
 		} else if !slices.ContainsFunc(c.after.Records.Set(h.Name, dns.TypeTLSA), isUsablePin) {
 			note(&c.Futile, "no visitor could use %s: it must begin with 2 or 3, then 0 or 1, then 0, 1 or 2", describe(pin))

@@ -19,6 +19,7 @@ func visitorsCases(t *testing.T) (cases struct {
 	}
 	Writes []struct {
 		Why, Own, Included, After       string
+		Renews                          bool // no server is lapsed afterwards
 		ByManager                       bool
 		Lapsed, Futile, Harms, Replaced []string
 	}
@@ -55,6 +56,9 @@ func TestTheSharedCasesOfWrites(t *testing.T) {
 			included = ""
 		}
 		before := Serve("a.ark", []byte(c.Own), []byte(c.Included), c.Lapsed...)
+		if c.Renews {
+			c.Lapsed = nil
+		}
 		got := Compare(before, Serve("a.ark", []byte(own), []byte(included), c.Lapsed...), c.ByManager)
 		says := func(lines, parts []string) bool { return slices.EqualFunc(lines, parts, strings.Contains) }
 		if !says(got.Futile, c.Futile) || !says(got.Harms, c.Harms) || !says(got.Replaced, c.Replaced) {
