@@ -156,6 +156,9 @@ func (w *Writer) Check(ctx context.Context, ch *Change, current *record.Record) 
 		return reader.rehearse(ctx, ch, nil)
 	}
 	made, err := reader.examine(ctx, ch, current)
+	if _, isMade := errors.AsType[*IdleError](err); isMade {
+		return nil // The name is as the change asks, which is no reason to hold other changes back. Make will report it.
+	}
 	switch isIdle := ch.isNeedlessAt(current); {
 	case made != nil || err != nil:
 		return err

@@ -709,3 +709,14 @@ test('a write whose word is in the history is not made again, whichever of the o
   history.length = 1;
   assert.ok((await finish(client.set(back, utf8('; b'), [owner], { request: 'unread' }))) instanceof UnknownError);
 });
+
+const stranger = await newKey();
+const forged = await signRecord(ZERO, { name: 'coveted.ark', owner: me, data: utf8('; forged') }, { ...mine, owner: soleOwner(stranger.publicKey) }, [stranger]);
+for (const [what, record, expected] of [['has a stranger’s signature', forged, RefusedError], ['is sound', release, UnknownError]]) {
+  test(`an update that every server calls bad, and that ${what}, ends in ${expected.name}`, async (t) => {
+    const { client, finish } = simulate(t, ({ path }) => (path === 'records' ? refusal(422) : proof(mine)), { shown: 13 });
+    t.mock.method(client, 'lookup', async () => mine);
+    const ended = await finish(client.submit(record));
+    assert.ok(ended instanceof expected, ended);
+  });
+}

@@ -68,6 +68,15 @@ func TestAJobWithADrawnWordWritesNoRowThatHasNothingToDo(t *testing.T) {
 	wantText(t, run(u, exit.OK, "set", "name,data\nshop,; a\n", append(resume, "--force")...), "shop.ark,superseded,1")
 }
 
+func TestANameThatHasBeenTransferredAlreadyHoldsNoOtherRowBack(t *testing.T) {
+	u := clitest.NewUser(t)
+	u.Want(exit.OK, "keygen", u.File("bob.key"))
+	sale := []string{"--to", u.File("bob.pub"), "--yes"}
+	run(u, exit.OK, "claim", "shop\nblog\n")
+	run(u, exit.OK, "transfer", "blog\n", sale...)
+	wantText(t, run(u, exit.Refused, "transfer", "blog\nshop\n", append(sale, "--job", "j")...), "blog.ark,refused", "shop.ark,saved,2")
+}
+
 func TestARowThatHasLostHereIsToldThatItHasWonElsewhere(t *testing.T) {
 	u := clitest.NewUser(t)
 	u.Want(exit.OK, "keygen", u.File("bob.key"))

@@ -27,8 +27,11 @@ func TestAResumedJobThatCannotBeCheckedDoesNotSayThatNothingHasChanged(t *testin
 func TestAJobSucceedsAgainOnceItsRowsAreRenewedAfterARescue(t *testing.T) {
 	u := clitest.NewUser(t)
 	u.Cluster.Stop(0)
-	run(u, exit.OK, "claim", "blog\nshop\nmail\n", "--job", "j")
+	run(u, exit.OK, "claim", "blog\nshop\nmail\nwiki\n", "--job", "j")
 	u.Rescued("shop")
+	// The home has yet to hear of the rescue. A lost row may be called saved only once it has been written again.
+	wantText(t, run(u, exit.Lost, "claim", "shop\nwiki\n", "--job", "j"), "shop.ark,lost", "wiki.ark,saved,1")
+	u.Elsewhere().Want(exit.OK, "lookup", "wiki")
 	u.Elsewhere().Want(exit.OK, "claim", "mail", "; another version 1", "--key", u.File("owner.key"))
 	u.Want(exit.OK, "claim", "mail", "; another version 1") // The home now has a valid certificate of that number.
 	u.SubmitLost()

@@ -82,9 +82,18 @@ func TestARepeatedCommandDoesNotCallAWriteSavedThatWasGivenUp(t *testing.T) {
 				u.LeavePending("add", "shop", "www A 192.0.2.1")
 				u.Want(exit.OK, "add", "shop", "mail A 192.0.2.2")
 			})
-			forgetLost(u)
 			for _, data := range laterWrites {
 				u.SetElsewhere(data)
+			}
+			// A copy of the home keeps the lost writes' certificates. Neither it nor the home has heard of the rescue.
+			keeping := &clitest.User{T: t, Cluster: u.Cluster, Dir: t.TempDir()}
+			clitest.Must(0, os.CopyFS(keeping.Dir, os.DirFS(u.Dir)))
+			clitest.Must(0, os.Chmod(keeping.File("owner.key"), 0o600))
+			for _, from := range [][]string{{"--from", "1"}, nil} {
+				keeping.Want(exit.Lost, append([]string{"add", "shop", "www A 192.0.2.1"}, from...)...)
+			}
+			for _, lost := range []string{"2.cert", "3.cert"} {
+				clitest.Must(0, os.Remove(certificateOf(u, "shop.ark/"+lost)))
 			}
 			if len(laterWrites) > 0 {
 				u.Want(exit.Lost, "add", "shop", "www A 192.0.2.1", "--from", "1")
