@@ -146,6 +146,7 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [acme-clients](acme-clients.md) | the two steps of an ACME client that failed here, and their cures |
 | [managers](managers.md) | `$INCLUDE`: what it took for the owner's records to win, and increments that one manager cannot fill |
 | [what-is-served](what-is-served.md) | one function says what visitors are served, and every writer compares it |
+| [managers-in-the-page](managers-in-the-page.md) | the same rules in the web page, and how it protects and recovers a name |
 | [outside-tools](outside-tools.md) | Terraform, dnscontrol and registrars' billing software |
 | [proofs-for-outsiders](proofs-for-outsiders.md) | who owned a name on a date, an audit that follows, and transparency witnesses |
 | [request-ids](request-ids.md) | a request is saved exactly if the history has its id, and a lost write comes back only when it is submitted |

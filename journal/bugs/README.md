@@ -50,9 +50,11 @@ These are in the order of their names.
 | [healthy-shard-crowds-out-the-hand-in](healthy-shard-crowds-out-the-hand-in.md) | Writes to a healthy shard pushed a broken shard's certificates out of the hand-in |
 | [heartbeat-misses-a-saved-transfer](heartbeat-misses-a-saved-transfer.md) | A watch said that all was well, after a theft that it had not read |
 | [held-release-hands-customers-to-a-stranger](held-release-hands-customers-to-a-stranger.md) | A manager's release was held back while a stranger's claim went out |
+| [hidden-pin-told-done](hidden-pin-told-done.md) | A pin that was hidden was called done |
 | [hung-archive-hides-all-metrics](hung-archive-hides-all-metrics.md) | A hung archive kept every scrape from being answered |
 | [hung-up-messages-fill-the-memory](hung-up-messages-fill-the-memory.md) | A liar could fill an operator's memory with the messages of closed connections |
 | [idle-job-undoes-a-later-change](idle-job-undoes-a-later-change.md) | The retry of a job that had had nothing to do undid a later change |
+| [idle-row-undoes-a-change-in-format-1](idle-row-undoes-a-change-in-format-1.md) | A row that had found nothing to do in format 1 undid a later change |
 | [install-misses-a-sandboxed-browser](install-misses-a-sandboxed-browser.md) | `ark browse --install` did not see a browser that ran in a sandbox |
 | [install-overrides-a-system-wide-proxy](install-overrides-a-system-wide-proxy.md) | `ark browse --install` took other sites off a proxy that the machine had set |
 | [install-says-set-up-under-a-policy](install-says-set-up-under-a-policy.md) | `ark browse --install` said "Set up" of a browser that a policy overruled |
@@ -66,6 +68,7 @@ These are in the order of their names.
 | [late-archive-fills-the-data-disk](late-archive-fills-the-data-disk.md) | An archive that was named after a start from a base stayed empty, and the data disk filled |
 | [leader-fills-its-peers-memory](leader-fills-its-peers-memory.md) | A lying leader could fill every operator's memory with unsigned blocks |
 | [liars-backdate-the-ledger](liars-backdate-the-ledger.md) | Four liars backdated the ledger while three operators were down |
+| [library-request-repeated-across-a-change-of-keys](library-request-repeated-across-a-change-of-keys.md) | A library's request was written again after the name's keys or data had changed |
 | [like-misses-a-word-beside-r-or-n](like-misses-a-word-beside-r-or-n.md) | `--like solar` missed solarnews |
 | [list-key-misses-a-saved-transfer](list-key-misses-a-saved-transfer.md) | A complete list of a key's names lacked a saved transfer |
 | [long-report-blocks-all-alerts](long-report-blocks-all-alerts.md) | A stranger's long look-alike stopped every alert |
@@ -77,9 +80,19 @@ These are in the order of their names.
 | [old-certificates-fill-the-halt](old-certificates-fill-the-halt.md) | Owners' old certificates filled a halted operator, which then dropped the one that mattered |
 | [old-job-repeated-after-upgrade](old-job-repeated-after-upgrade.md) | A bulk job from before the upgrade was carried out again after it |
 | [old-process-signs-stale-answers](old-process-signs-stale-answers.md) | A replaced operator that ran on made a stale answer pass as fresh |
+| [one-failure-shortens-a-report](one-failure-shortens-a-report.md) | A watch's command that failed once got only the short form of a report |
 | [one-liar-deposes-every-leader](one-liar-deposes-every-leader.md) | One liar could depose every leader with the birth of an old life |
 | [one-liar-withholds-a-copy-for-ever](one-liar-withholds-a-copy-for-ever.md) | One liar could stop a shard by being asked for a copy again and again |
 | [one-witness-spoils-the-checkpoint](one-witness-spoils-the-checkpoint.md) | One witness made the mirror's checkpoint unreadable |
+| [page-copy-gives-the-manager-a-key](page-copy-gives-the-manager-a-key.md) | The page's copy of a manager's records gave the manager a key for the owner's host |
+| [page-dismissal-takes-the-site-down](page-dismissal-takes-the-site-down.md) | Dismissing the manager took the site down, with no word of that |
+| [page-drops-the-typed-setup](page-drops-the-typed-setup.md) | A setup that was typed and not filled in was dropped |
+| [page-gives-the-manager-away](page-gives-the-manager-away.md) | The review of a manager's transfer did not say whose records went with it |
+| [page-judges-hosts-against-the-manager](page-judges-hosts-against-the-manager.md) | Hosts in a manager were judged against the manager's own name |
+| [page-protects-beside-a-lost-key](page-protects-beside-a-lost-key.md) | The page said “Protected” while a lost key still published records |
+| [page-protects-the-manager](page-protects-the-manager.md) | The page urged protecting a manager, whose own manager reached nobody |
+| [page-saves-edits-that-are-hidden](page-saves-edits-that-are-hidden.md) | Everyday edits were “Saved”, and DNS kept the old records |
+| [page-small-faults](page-small-faults.md) | Seven small faults of the page |
 | [pin-ends-a-managed-delegation](pin-ends-a-managed-delegation.md) | A pin ended a manager's delegation |
 | [pin-next-drops-the-key-in-use](pin-next-drops-the-key-in-use.md) | `ark pin --next` hid the key in use |
 | [pin-takes-the-authoritys-key](pin-takes-the-authoritys-key.md) | `ark pin` published an authority's key as the server's |
@@ -103,7 +116,9 @@ These are in the order of their names.
 | [retry-says-nothing-changed](retry-says-nothing-changed.md) | The retry of a saved request said that nothing had changed |
 | [revert-erases-an-unseen-change](revert-erases-an-unseen-change.md) | `ark revert` erased a change that its home had never seen |
 | [sale-gives-a-wildcards-host-to-the-manager](sale-gives-a-wildcards-host-to-the-manager.md) | A sale gave the manager a key through the owner's wildcard alias |
+| [second-mended-watch-loses-its-reports](second-mended-watch-loses-its-reports.md) | Of two watches that were mended in turn, the second lost its waiting reports |
 | [servers-looked-up-in-turn](servers-looked-up-in-turn.md) | The names of a delegation's servers were looked up one after another |
+| [set-drops-the-managers-dedication](set-drops-the-managers-dedication.md) | `ark set` made a manager forget whose it was |
 | [short-pages-hold-up-served](short-pages-hold-up-served.md) | Lying mirrors fed readers a manager's history one version at a time |
 | [slow-archive-stops-checkpoints](slow-archive-stops-checkpoints.md) | A slow rename in the archive stopped an operator's checkpoints |
 | [stale-lookup-denies-a-saved-name](stale-lookup-denies-a-saved-name.md) | A stale lookup called a saved name unclaimed |
@@ -112,6 +127,7 @@ These are in the order of their names.
 | [stray-copy-costs-the-log](stray-copy-costs-the-log.md) | A copy beside the write-ahead log made an operator lose its memory |
 | [stray-copy-is-deleted](stray-copy-is-deleted.md) | A server deleted an administrator's file whose name began like one of its own |
 | [surplus-receipts-lose-a-write-in-a-rescue](surplus-receipts-lose-a-write-in-a-rescue.md) | A liar's surplus receipts made a rescue drop a certified write |
+| [undated-slices-lose-their-hashes](undated-slices-lose-their-hashes.md) | A large checkpoint without a date was written with other pages than were certified |
 | [unserved-checkpoint-passes-for-a-second-history](unserved-checkpoint-passes-for-a-second-history.md) | A download that stalled passed for a registry that had gone back |
 | [update-of-a-lapsed-server-told-saved](update-of-a-lapsed-server-told-saved.md) | A new line for a lapsed name server was called saved |
 | [watch-loses-its-place](watch-loses-its-place.md) | To mend a watch's command discarded the alerts that were waiting |

@@ -5,11 +5,13 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
+
+	"github.com/ark-registry/ark/internal/gateway/dnstest"
 )
 
 func TestAMirrorCannotHideThatALineIsNotServed(t *testing.T) {
 	if _, err := exec.LookPath("chromium"); err != nil {
-		t.Skip("needs chromium")
+		dnstest.Lacks(t, "chromium")
 	}
 	o := newPageOwner(t, "/v1/advice", func(_ http.Handler, w http.ResponseWriter, _ *http.Request) {
 		w.Write(quote(map[string]any{"warnings": []string{}}))

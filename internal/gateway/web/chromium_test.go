@@ -9,6 +9,8 @@ import (
 
 	downloads "github.com/chromedp/cdproto/browser"
 	"github.com/chromedp/chromedp"
+
+	"github.com/ark-registry/ark/internal/gateway/dnstest"
 )
 
 type chromium struct {
@@ -20,7 +22,7 @@ type chromium struct {
 func openChromium(t *testing.T, downloadsDir string, more ...chromedp.ExecAllocatorOption) driver {
 	path, err := exec.LookPath("chromium")
 	if err != nil {
-		t.Skip("needs chromium")
+		dnstest.Lacks(t, "chromium")
 	}
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.Flag("no-sandbox", os.Getuid() == 0), chromedp.WindowSize(1280, 900))
 	options = append(options, chromedp.IgnoreCertErrors)           // the mirrors' certificates are the test's own

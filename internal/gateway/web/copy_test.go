@@ -11,6 +11,7 @@ import (
 
 	"github.com/miekg/dns"
 
+	"github.com/ark-registry/ark/internal/gateway/dnstest"
 	"github.com/ark-registry/ark/internal/gateway/zone"
 )
 
@@ -28,7 +29,7 @@ func soundText(random *rand.Rand) (text string) {
 
 func TestThePageCopiesRecordsSoThatGatewaysServeTheSame(t *testing.T) {
 	if _, err := exec.LookPath("node"); err != nil {
-		t.Skip("needs node")
+		dnstest.Lacks(t, "node")
 	}
 	const lapsed = "ns.gone.ark."
 	random, pairs := rand.New(rand.NewPCG(7, 9)), make([][2]string, 5000)
@@ -92,7 +93,7 @@ func TestThePageCopiesRecordsSoThatGatewaysServeTheSame(t *testing.T) {
 // A manager writes lines that the page may read otherwise than gateways do, and pins that the owner's aliases refuse so far.
 func TestACopyGivesAManagerNoKeyForAnOwnersHost(t *testing.T) {
 	if _, err := exec.LookPath("node"); err != nil {
-		t.Skip("needs node")
+		dnstest.Lacks(t, "node")
 	}
 	ours, theirs := " TLSA 3 1 1 "+strings.Repeat("aa", 32)+"\n", " TLSA 3 1 1 "+strings.Repeat("bb", 32)+"\n"
 	owns := []string{

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ark-registry/ark/internal/gateway/dnstest"
 	"github.com/ark-registry/ark/internal/gateway/zone"
 )
 
@@ -49,7 +50,7 @@ func sampleTexts(n int) (texts []string) {
 
 func TestThePageJudgesLinesAsTheGatewaysDo(t *testing.T) {
 	if _, err := exec.LookPath("node"); err != nil {
-		t.Skip("needs node")
+		dnstest.Lacks(t, "node")
 	}
 	texts := sampleTexts(20000)
 	node := exec.Command("node", "--input-type=module", "-e", `import { json } from 'node:stream/consumers'; import { judge } from '../../../js/page/served.js';
