@@ -3,6 +3,7 @@ package web_test
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"math/rand/v2"
 	"os/exec"
 	"slices"
@@ -42,9 +43,10 @@ func TestThePageCopiesRecordsSoThatGatewaysServeTheSame(t *testing.T) {
 		const orNull = (make) => { try { return make(); } catch { return null; } };
 		console.log(JSON.stringify((await json(process.stdin)).map(([own, text]) => [
 			...[(...all) => copy.withManagersRecords(...all).text, copy.textForSuccessor].map((make) => orNull(() => make(merged(own, text), own, { name: 'plan.ark', data: Buffer.from(text) }))),
-			copy.textForFirstManager(merged(own, ''), own)])));`)
+			copy.textForFirstManager(merged(own, ''), own),
+			orNull(() => copy.withManagersRecords(merged(own, text), own, { name: 'plan.ark', data: Buffer.from(text) }).skipped[0])])));`)
 	node.Stdin = bytes.NewReader(quote(pairs))
-	var copies [][3]*string
+	var copies [][4]*string
 	must(0, json.Unmarshal(must(node.Output()), &copies))
 	served := func(own, included string, lapsed ...string) (lines []string) {
 		for _, rr := range zone.Serve("shop.ark", []byte(own), []byte(included), lapsed...).Records {
@@ -55,6 +57,18 @@ func TestThePageCopiesRecordsSoThatGatewaysServeTheSame(t *testing.T) {
 			lines = append(lines, rr.String())
 		}
 		slices.Sort(lines)
+		return lines
+	}
+	// A dismissal may add guards, but none that takes a host's addresses or keys away.
+	visits := func(own, included string, lapsed ...string) (lines []string) {
+		site := zone.Serve("shop.ark", []byte(own), []byte(included), lapsed...)
+		for _, label := range []string{"", "www.", "a.www.", "b.www.", "sub.", "mail.", "other."} {
+			host := label + "shop.ark."
+			source, _ := site.Records.Source(host, "shop.ark.")
+			if addresses := site.Records.Addresses(source); len(addresses) > 0 {
+				lines = append(lines, fmt.Sprint(host, len(addresses), len(site.Keys(host, 443).Pins)))
+			}
+		}
 		return lines
 	}
 	refused := 0
@@ -74,7 +88,8 @@ func TestThePageCopiesRecordsSoThatGatewaysServeTheSame(t *testing.T) {
 		if strings.Contains(own, lapsed) {
 			stillLapsed = []string{lapsed}
 		}
-		if !strings.Contains(included, "$ORIGIN") { // The page leaves out the records that follow one, and says so.
+		if made[3] == nil || !strings.Contains(included, "$ORIGIN") { // The page may leave out the records that follow one, if it says so.
+			compare("a dismissal", visits(own, included, lapsed), visits(*made[0], "", stillLapsed...), *made[0])
 			compare("a dismissal", served(own, included, lapsed), slices.DeleteFunc(served(*made[0], "", stillLapsed...), func(line string) bool {
 				isGuard := strings.HasSuffix(line, `""`) || strings.HasSuffix(line, "255 0 0 00")
 				return isGuard && !slices.Contains(served(own, included, lapsed), line)
