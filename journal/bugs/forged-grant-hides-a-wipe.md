@@ -1,15 +1,17 @@
-# A forged grant makes a wiped disk pass for an intact one
+# A forged grant made a wiped disk pass for an intact one
 
-**It is open.** [The manual](../../docs/security.md) already counts such an operator as faulty until its key is replaced, but the operator does not know that, and the simulator's referee demands better.
+**Found by** seed 1861 of `TestSeeds`, once a change of the core had given the seeds other runs. The scripted case fails at 344c211f too.
 
-**Found by** seed 1861 of `TestSeeds`, at efb60b53. Any change of the core gives the seeds other runs, so it may show again under another number. The scripted case fails at 344c211f too.
+**How it showed.** An operator lost its disk and its changes of roster, and retired keys let it into a forged epoch. It later heard the truth, and was needed. No peer still had a batch of its, so it voted from its disk in the life that it had forgotten. No run showed a lost write or a wrong answer from this.
 
-**How it shows.** An operator loses its disk and its changes of roster, and retired keys let it into a forged epoch. It later hears the truth, and is needed. If no peer still has a batch of its, it votes from its disk in the life that it has forgotten. No run has shown a lost write or a wrong answer from this.
+**The cause.** The forged grant cleared the only record that the disk had been lost.
 
-**The cause.** The forged grant clears the only record that the disk was lost. The operator then looks like one that was deceived with its memory whole, and such a one must keep that memory, since the shard may need it.
+**The fix.** The log's frames record for good that a lost memory has been let back in. Such an operator counts its memory as lost again when it leaves a forged epoch of an outdated roster. The mark takes an unused number of the frame, so older releases still read it.
 
-**What has failed.** Giving up the memory on leaving any forged epoch of an outdated roster cures the seed. But `TestALaggardOutlivesAForgedStateWithTheLargestNumbers` then fails: an operator that has lost nothing must rejoin, and beside four silent liars it never can.
+**What failed first.** Every operator gave up its memory on leaving such an epoch. One that had lost nothing then had to rejoin, and beside four silent liars it never could.
 
-**What to try next.** Keep in the signer's standing the roster under which a lost memory was let back in, and count the memory as lost again if that roster proves outdated in a forged epoch. That changes the format of the log's frames.
+**The cost.** An operator that has once lost its disk, and is deceived by retired keys even years later, must rejoin.
 
-**The test.** `TestAForgedGrantDoesNotMakeAWipedDiskPassForIntact` is expected to fail.
+**What is left.** By reading, the rule misses a forged epoch whose numbers no true checkpoint disproves. [The manual](../../docs/security.md) counts an operator that has been led into any forged history as faulty until its key is replaced.
+
+**The test.** `TestAForgedGrantDoesNotMakeAWipedDiskPassForIntact` in the simulator, with a mutation.
