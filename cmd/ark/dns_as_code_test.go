@@ -2,6 +2,7 @@ package main
 
 import (
 	"os"
+	"os/exec"
 	"strings"
 	"testing"
 
@@ -72,6 +73,9 @@ func TestOpenTofuConverges(t *testing.T) {
 
 // No package has dnscontrol, and it takes minutes to build, so this runs only where somebody has installed it.
 func TestDNSControlConverges(t *testing.T) {
+	if _, err := exec.LookPath("dnscontrol"); err != nil {
+		t.Skip("dnscontrol is not installed")
+	}
 	dnstest.Isolated(t, func(t *testing.T) {
 		shell := serveForTool(t, "dnscontrol")
 		const more = `CNAME("shop", "Shops.Example.NET."), NS("lab", "a.ns.example.net."), TXT("@", "v=spf1 mx -all"), CAA("@", "issue", "ca.example.org"), MX(`
