@@ -12,6 +12,6 @@
 
 **What is left.** [Two rarer ways](absent-seat-bills-again.md) to bill a repeat.
 
-**The tests.** `TestASeatThatWasAwayDoesNotBillWhatAnotherHadEntered` and `TestASeatThatLeavesBeforeTheVerdictRemembersWhoWasFirst`, in internal/core/desk.
-
 A tester, a model, showed it on real processes as `absent-seat-bills-a-drawn-claim-again`.
+
+**Since then** [bills count the names that are won](../certified-bills.md), in the certified state, so a seat keeps no tabs, and a repeat cannot count. `TestBillsAreExactBesideKillsAndLostDisks` in the simulator hands each claim to two seats again and again, kills one of them, and demands an exact bill.

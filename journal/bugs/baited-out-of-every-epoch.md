@@ -8,7 +8,7 @@
 
 **The fix.** Once five peers take part in a later epoch, an operator that is behind asks for a snapshot after 300 ms. It fetches the pages of a checkpoint of that epoch only if five peers say that they have it. So it takes the one before the bait, which five honest operators do have.
 
-**The tests.** `TestAttackByBaitingAnOperatorOutOfEveryEpoch` in the simulator, with a mutation for each half. The second way was found by attacking the fix for the first.
+The second way was found by attacking the fix for the first.
 
 **The cost.** An operator that is over 300 ms late in ending an epoch fetches the checkpoint that it would have folded its way to. A snapshot can be newer than the peers' last pulses, and the operator then asks again, 300 ms later.
 
@@ -18,3 +18,5 @@ A random run showed that asking again need not help. With checkpoints quicker th
 Against safety, an operator was shown the certificate that ends its epoch at ten moments of such a resumption: `TestAttackByLandingAnOperatorWhileItLeaps`. Nothing gave.
 
 **What is left.** An operator that is left behind has between 3 and 4 s to get the pages. Liars could use those up [as slow servers of pages](slow-servers-in-turn.md), which the simulator does not model. That is fixed in the fetcher, but the whole attack has not been tried on real processes.
+
+**Since then** [a rejoin ends one seat's life](../lives.md) and no epoch, so liars cannot end epochs, and the attack's test is gone. In the simulator, `TestAnOperatorThatMissesTheEndOfAnEpochSoonFollowsItsPeers` guards the first half of the fix, and `TestAttackByOneBaitAfterAnother` shows that baits keep no operator out.

@@ -14,4 +14,6 @@
 
 **What it does not cover.** A keep that is lost without a backup takes its bills with it. A seat that has not seen a peer's bundle cannot know that the peer entered the same claim first, so both may bill it.
 
-**The tests.** `TestUseIsBilledThoughTheAllowanceIsFullAgainWhenTheSeatReturns` and `TestBillsAndQuotasAreExactThoughTheSeatStopsUnderLoad`, in internal/server/operator, and those of books_test.go in internal/core/desk.
+**The tests.** `TestUseIsBilledThoughTheAllowanceIsFullAgainWhenTheSeatReturns` and `TestBillsAndQuotasAreExactThoughTheSeatStopsUnderLoad`, in internal/server/operator.
+
+**Since then** [bills count the names that are won](../certified-bills.md), in the certified state, so the tabs and the peers' stored payments are gone.

@@ -10,4 +10,4 @@
 
 **The fix.** The note is synced before anybody is told of the frame. So each vote waits for two syncs, and the keep needs as quick a disk as the data. On a busy virtual machine with both on one disk, 300 small frames took a median of 0.28 ms without the second sync, and 0.47 ms with it; the p99 went from 1.0 to 2.3 ms. To sync both at once would let the note get ahead of the log, and accuse a sound disk.
 
-**The test.** `TestAPowerCutThatBlanksASyncedFrameDoesNotTakeTheKeepsNoteOfIt`.
+**The test.** `TestAPowerCutThatBlanksASyncedFrameDoesNotTakeTheGuardsNoteOfIt`.

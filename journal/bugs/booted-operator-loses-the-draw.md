@@ -29,4 +29,6 @@ The liars had 29% of the entries in these runs on real processes, one of each.
 
 **The cost.** In the last two rows a draw waits, where it went to the liars. An operator that has lost its disk may lack its shares of what waits, so it [counts as faulty until the window ends](wipes-in-an-adjourned-window.md).
 
-**The tests.** `TestAWindowWaitsForAnOperatorThatMustRejoin` and those of adjourning_test.go in the simulator, with six mutations; `TestLiarsCannotCornerADrawWhileAnOperatorRejoins` in internal/lab/gang; and four rules of `spec/gate`.
+**The tests.** `TestAWindowWaitsForAnOperatorThatMustRejoin` and the others of draw_waits_for_rejoin_test.go in the simulator; `TestLiarsCannotCornerADrawWhileAnOperatorRejoins` in internal/lab/gang; and four rules of `spec/gate`.
+
+**Since then** [a rejoin ends one seat's life](../lives.md) and no epoch, so a window is no longer adjourned.

@@ -13,7 +13,7 @@
 3. If it does wait, the answers to its earlier asks are queued behind each copy. They fill the link for longer than the next lookup's five seconds.
 
 **What was tried.** [The patch](../../experiments/progress/chain-from-every-seat.patch) lets a message count as arriving for five seconds, waits for the queued answers, and hangs up on all but `KEEP` of the seats that are sending the chain.
-These are runs of its `TestALongChainAtSeveralRates` on the simulated clock, with the times of those that succeeded.
+These are runs of the patch's own test on the simulated clock, with the times of those that succeeded.
 
 | Copies that go on | 128 kbit/s | 96 kbit/s | 64 kbit/s |
 |---|---|---|---|

@@ -12,4 +12,4 @@
 
 **The cost.** A script's change to such a name exits with 3 until `ark renew` has run.
 
-**The test.** `TestAChangeDoesNotTakeTheVersionOfTheHomesOwnLeftOutWrite` in internal/cli/own.
+**Since then** [one guard for lost writes](next-write-takes-a-lost-version.md) has replaced this one, and only `ark submit` puts a write back. The test is `TestNoWriteTakesTheVersionOfALostOneUntilThatIsRestoredOrGivenUp` in internal/cli/own.

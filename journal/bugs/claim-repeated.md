@@ -9,7 +9,7 @@ A claim that had finished its own first run went on to claim again too, and so u
 **The fix.** Whichever command finds a pending claim saved leaves the same note as for any other write. A claim that finds its note looks the name up, which reveals nothing once it is certified. It succeeds if the name is as it asked.
 Otherwise it writes nothing, says which version it was saved as, and exits with 3, once. A claim of a released name starts with version 1, which may be an older claim's very record, so that leaves no note if the home had its certificate beforehand.
 
-**The tests.** `TestAClaimThatAnotherCommandHasFinishedIsNeitherMadeAgainNorCalledLost` and `TestARepeatedClaimDoesNotUndoAReleaseFromAnotherMachine` fail without it. `TestARepeatedClaimOfAReleasedNameIsNotTakenForTheClaimBefore` keeps what must stay.
+**The tests.** `TestAClaimThatAnotherCommandHasFinishedIsNotMadeAgain` and `TestARepeatedClaimDoesNotUndoAReleaseFromAnotherMachine` guard it. `TestARepeatedClaimOfAReleasedNameIsNotTakenForTheClaimBefore` keeps what must stay.
 
 **The cost.** If the very same claim was once made from another home and the name released, an interrupted claim is taken for that one, and must be run once more. The pending file has a new field, `already_kept`.
 

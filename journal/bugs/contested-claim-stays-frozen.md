@@ -12,4 +12,4 @@
 
 **What is left.** A claimant who keeps its stake keeps the name out of use, as it could by owning it. That looks just like a saved claim whose owner is slow.
 
-**The test.** `TestAContestedClaimCanBeGivenUp`, in internal/server/rescue, and `TestClaimantsThawANameForWhichNoCertificateExists`, in internal/cli/read.
+**Since then** [a rescue replays proofs](../rescue-by-replay.md) and freezes nothing, so a liar's word cannot block a free name: `TestAttackByContestingSavedWritesInARescue` in the simulator. `TestItThawsOnceEveryThawTokenIsReleased` in internal/server/rescue thaws an update that an older rescue froze. No test thaws such a claim by its claimants' tokens.

@@ -8,4 +8,4 @@
 
 **The fix.** The desk does not guess. [Five peers name the bundles](bill-loses-use.md) that were paid for.
 
-**The test.** `TestNoSponsorIsBilledForAnUnseenPaymentThatMayBeAnothers`, in internal/core/desk.
+**Since then** [bills count the names that are won](../certified-bills.md), in the certified state, so a seat keeps no tabs, and has nothing to guess. `TestBillsAreExactBesideKillsAndLostDisks` in the simulator and `TestBillsAndQuotasAreExactThoughTheSeatStopsUnderLoad` in internal/server/operator demand each of two sponsors' bills after a kill.

@@ -21,4 +21,4 @@
 **The cost.** A priced bundle that a crash catches before the seat's receipt goes on without that receipt, or its clients hand it in again.
 An envelope that another seat has billed, and that this one enters twice, is now billed here if the seat misses only the second verdict and knows of no repeat. That is a case of [absent-seat-bills-again](absent-seat-bills-again.md).
 
-**The tests.** `TestARestartedSeatSendsNoPricedBundleFromItsLog` in internal/core/lanes, and `TestARepeatDoesNotKeepItsFirstEntryFromTheBill` in internal/core/desk.
+**Since then** [bills count the names that are won](../certified-bills.md), in the certified state, so a seat keeps no tabs that a crash could lose. `TestBillsAreExactBesideKillsAndLostDisks` in the simulator demands an exact bill beside kills. `TestARestartedSeatSendsNoPricedBundleFromItsLog` in internal/core/lanes guards the first fix.

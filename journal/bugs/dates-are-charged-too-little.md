@@ -10,4 +10,4 @@
 
 **The fix.** Each 16 KiB that is hashed counts as one more lookup, so a full page adds 16. A cached date adds nothing.
 
-**The test.** `TestADateIsChargedForThePageThatItHashes`.
+**Since then** a server only names each version's page, and the reader fetches and checks it. So a request for dates hashes nothing, and this charge and its test are gone.

@@ -10,4 +10,4 @@
 
 **The fix.** A process also locks its note in memory, and no command goes on while another holds a note of the key. The lock is one for writing, so other users cannot feign it.
 
-**The test.** `TestAKeyDoesNotRunTwiceOnAMachineWithTwoKeeps`.
+**The test.** `TestAKeyDoesNotRunTwiceOnAMachineWithTwoGuards`.

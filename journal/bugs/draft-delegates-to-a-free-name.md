@@ -10,4 +10,4 @@
 
 **The fix.** `ark submit` checks new servers and a new `$INCLUDE` line, and sends nothing without an answer. A draft whose version is decided already is told its outcome. That costs a lookup for each such name.
 
-**The test.** `TestADraftThatDelegatesToAFreeNameIsNotSubmitted` in internal/cli/own.
+**Since then** a draft [names its server's tenure](../references.md), so a server whose name has been released meanwhile is not served, and `ark submit` need not check. The tests are `TestADraftDelegatesToNobodyWhoHasClaimedItsServersNameSince` and `TestNotEvenADraftGoesOnIfItsNameServersOwnerCannotBeLookedUp` in internal/cli/own.

@@ -6,4 +6,4 @@
 
 **The fix.** The tabs are stored with their sponsors' names.
 
-**The test.** `TestATabKeepsTheNameOfASponsorThatIsNoLongerListed`, in internal/server/sponsors.
+**Since then** [bills count the names that are won](../certified-bills.md), in the certified state, so there are no tabs. `TestASponsorThatIsDroppedKeepsItsName` in internal/server/sponsors shows that the name stays stored.

@@ -12,4 +12,4 @@
 
 **The cost.** None beyond that guard's.
 
-**The test.** `TestNoCommandTakesTheVersionOfALeftOutWrite` in internal/cli/own.
+**Since then** [one guard for lost writes](next-write-takes-a-lost-version.md) has replaced this one, and only `ark submit` puts a write back. The test is `TestNoCommandThatNamesItsVersionTakesThatOfALostWrite` in internal/cli/own.

@@ -14,4 +14,4 @@ That is not the whole cause on real machines, where refusals began before any ep
 | Fence the seat that rejoins, and end no epoch | Not tried. It needs the model first |
 | One free rejoin, and a wait that keeps doubling | It needs a waiting request's nonce to outlive a kill |
 
-**The test.** `TestRushBesideLiarsWhoEndEpochs`.
+**Since then** [a rejoin ends one seat's life](../lives.md) and no epoch, so liars cannot end epochs. `TestRushBesideLiarsWhoRejoin` in the simulator has them rejoin all through a landrush.

@@ -12,4 +12,4 @@
 
 **The cost.** One more table in the store, and one more lookup for the next command on such a domain.
 
-**The test.** `TestAGatewayWaitsForALeftOutPlanThatHasItsOwnWrite` in cmd/ark.
+**Since then** this fix has gone, with the restoring of writes by `ark renew`. [Today's guard](next-write-takes-a-lost-version.md) looks only at the name that is written. So, by reading, an update can again take the version in which another home had included the plan. No test guards this case.

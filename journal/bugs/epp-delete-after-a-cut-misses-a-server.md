@@ -8,4 +8,4 @@
 
 **The fix.** A shard is excused only by a try that begins after the delete has read its own name, and the name's own shard never is. So a delete waits for that try, which can take ten seconds while another shard is down.
 
-**The test.** `TestADeleteNeedsTheFeedOfItsOwnShard`.
+**Since then** no shard is excused, so a delete fails unless it has every shard's feed. The tests are `TestAShardThatGoesDownPutsOffOnlyTheDeletesInAnother` and `TestADeleteThatMissesAUserInASilentShardGivesItToNoStranger` in internal/gateway/epp.

@@ -12,4 +12,4 @@
 
 **The cost.** None. The first delete still keeps the domain's turn while it waits, which is up to twelve seconds beyond `--timeout` in a standstill.
 
-**The test.** `TestCheckpointsCountThatPassWhileADeleteWaitsForItsTurn` in internal/gateway/epp.
+**Since then** that wait and its test have gone. A delete now waits for one new checkpoint, again in its domain's turn. In one run on an idle registry, five deletes at once all succeeded, in 4.4 to 6.5 s. No test guards this, since a registry is slow to fall idle.

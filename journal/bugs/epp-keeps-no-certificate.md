@@ -8,4 +8,4 @@
 
 **The fix.** It stores the certificate in the home before it answers, as `ark bulk` does, so `ark renew` puts the write back. A domain that the rescue had taken away returns with its contacts. That costs one more commit and about 5 kB of disk for each write.
 
-**The test.** `TestRenewPutsBackAGatewaysCreateThatARescueHasFrozen` and `TestAWriteIsConfirmedOnlyOnceItsCertificateIsKept`.
+**Since then** a rescue freezes nothing, and only `ark submit` puts a write back. `TestAWriteIsConfirmedOnlyOnceItsCertificateIsKept` in internal/gateway/epp guards the fix. In cmd/ark, `TestARunningGatewayLosesNothingWhenAllTheSignersAreGone` has a rescue rest on those certificates, and `TestPollTellsOfACreateThatARescueLeavesOutAndThatComesBack` has a domain return with its contacts.

@@ -12,4 +12,4 @@
 
 **The cost.** Such a name's changes get 2400 until `ark renew` has run. After a rescue, each write reads the home once more.
 
-**The test.** `TestAGatewayLeavesTheVersionsThatARescueHasGivenUpToRenew` in cmd/ark.
+**Since then** [one guard for lost writes](next-write-takes-a-lost-version.md) has replaced this one, and only `ark submit` puts a write back. `TestNoCommandTakesTheVersionOfALostWrite` in internal/gateway/epp shows that the gateway has that guard. It tries a command, and no note that is written unasked.

@@ -12,4 +12,4 @@
 
 **The cost.** Commands wait too, since [one guard](updates-buries-a-write-behind-a-gap.md) has replaced this one. If the other home never renews, `ark renew --give-up` ends the wait.
 
-**The test.** `TestAGatewayWritesNoNoteIntoALeftOutVersionOfAnotherHome` in cmd/ark.
+**Since then** [one guard for lost writes](next-write-takes-a-lost-version.md) has replaced this one, and only `ark submit` puts a write back. `TestNoWriteTakesTheVersionBeforeALostOne` in internal/cli/own shows that the guard sees past a gap, and `TestNoCommandTakesTheVersionOfALostWrite` in internal/gateway/epp that the gateway has it. No test tries a note that is written unasked.

@@ -12,4 +12,4 @@
 
 **The cost.** One more read of the store for each record of the feed.
 
-**The test.** `TestPollTellsOfACreateThatARescueLeavesOutAndRenewPutsBack` in cmd/ark.
+**The test.** `TestPollTellsOfACreateThatARescueLeavesOutAndThatComesBack` in cmd/ark.

@@ -12,4 +12,4 @@
 
 **The cost.** None.
 
-**The test.** `TestAnUpdateWaitsForTheFeedOnceHoweverManyServersItRemoves`.
+**Since then** the wait is for a new checkpoint, and still once for a command. No test guards that. The old one passes, but also with a wait for each server, since each wait now gives the command its time afresh.

@@ -10,4 +10,6 @@
 
 **The fix.** It checks the whole page, which costs the hashing of up to 256 KiB for each version. The times of 4,096 large pages are cached.
 
-**The test.** `TestADamagedStampGivesAHistoryNoFalseDate`.
+**The test.** `TestADamagedStampGivesNoTime`.
+
+**Since then** a reader checks each date against its page: `TestALyingMirrorsDateIsRefused` in client.

@@ -10,4 +10,4 @@
 
 **What is left.** A recipient can keep its stake, and a liar can [contest the claim of a free name](contested-claim-stays-frozen.md). Each looks just like a saved write whose owner is slow, and gains no more than the transfer, or a claim by the liar, would have given. Slots that an earlier release's rescue has frozen [have no stakes](stakeless-slot-stays-frozen.md).
 
-**The tests.** `TestOneFalseSurveyFreezesNothing`, `TestAFrozenSaleThawsOnceEveryPossibleOwnerHasGivenItUp` and `TestForgedSurveysNeitherLoseASavedWriteNorBlockItsName`, in internal/server/rescue, and `TestOwnersThawAVersionForWhichNoCertificateExists`, in internal/cli/read.
+**Since then** [a rescue replays proofs](../rescue-by-replay.md) and freezes nothing, so a false survey blocks no name: `TestAttackByContestingSavedWritesInARescue` in the simulator. What an older rescue froze still thaws by its stakes, which are now called thaw tokens: `TestItThawsOnceEveryThawTokenIsReleased` in internal/server/rescue.

@@ -8,4 +8,4 @@
 
 **The fix.** The plan always freezes the whole slot. An owner with no certificate [releases a stake](frozen-for-good.md). That costs such an owner one more command. What an earlier release's rescue has frozen stays as it is.
 
-**The tests.** `TestWhatIsFrozen` and `TestForgedSurveysNeitherLoseASavedWriteNorBlockItsName`, in internal/server/rescue.
+**Since then** [a rescue replays proofs](../rescue-by-replay.md) and freezes nothing, so a saved update is carried over by its proof, whatever false surveys say: `TestAttackByContestingSavedWritesInARescue` in the simulator, and `TestWhatIsCarriedOver` in internal/server/rescue.

@@ -8,4 +8,4 @@
 
 **The fix.** It is not sent then, and its clients go on to other seats. The operator still votes. [A recap or a new epoch](full-keep-lets-claims-out-unbilled.md) still sent it, until a later fix.
 
-**The test.** `TestAClaimWhoseTabCannotBeStoredDoesNotLeave`, in internal/core/desk.
+**Since then** [bills count the names that are won](../certified-bills.md), in the certified state, so a bundle has no tab to store. `TestAKeeperMakesUpForAWriteThatFailed` in internal/server/sponsors shows that a full disk loses no bill, and `TestPaymentsThatARestartHasMissedTakeNothingFromAnIdleQuota` in internal/core/admission that an idle sponsor loses nothing.

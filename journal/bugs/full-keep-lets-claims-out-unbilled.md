@@ -10,4 +10,4 @@
 
 **The cost.** A bundle whose books are being written just as an epoch ends is made again, which takes one more write. The simulator's seats store no books, so only the desk's test covers the rule.
 
-**The test.** `TestNoRecapAndNoNewEpochSendsAClaimWhoseTabIsNotStored`, in internal/core/desk.
+**Since then** [bills count the names that are won](../certified-bills.md), in the certified state, so a bundle has no tab to store. `TestAKeeperMakesUpForAWriteThatFailed` in internal/server/sponsors shows that a full disk loses no bill, and `TestPaymentsThatARestartHasMissedTakeNothingFromAnIdleQuota` in internal/core/admission that an idle sponsor loses nothing.

@@ -12,4 +12,4 @@
 
 **The cost.** None.
 
-**The test.** `TestALeftOutVersionThatWasOnlyReadStopsWritesUntilItIsGivenUp` in internal/cli/read.
+**Since then** [one guard for lost writes](next-write-takes-a-lost-version.md) has replaced this one, and only `ark submit` puts a write back. A write is given up by removing its file. The test is `TestALostVersionThatWasOnlyReadStopsWritesUntilItIsGivenUp` in internal/cli/own.

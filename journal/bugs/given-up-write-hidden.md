@@ -13,7 +13,7 @@
 **The fix.** The certificate of another record is set aside as `N.DIGEST.cert`, where `ark renew` finds it. The note of a finished write holds its record, and in a registry that has been rescued the command asks whether that still stands.
 If it does not, a claim is made anew. Any other command says so and exits with 3, once, since the version that it was meant for may be gone too. `--from` goes by the digest, if it names the version that was last seen in that home.
 
-**The tests.** Those of internal/cli/own/given_up_test.go. `TestARepeatedCommandIsNotAppliedAgainIfARescueHasKeptItsWrite` is the control, and the others fail without the fix.
+**The tests.** Those of internal/cli/own/rescued_test.go. `TestARepeatedCommandIsNotAppliedAgainIfARescueHasKeptItsWrite` is the control, and the others fail without the fix.
 
 **The cost.** In a registry that has been rescued, such a repeated command reads the name's history back to its own version. An earlier build takes the longer note for a damaged one, and asks the owner to remove it.
 `ark renew` exits with 3 until the owner removes the certificate that was set aside.

@@ -12,4 +12,4 @@
 
 **The cost.** After a rescue each write still lists its name's certificates once. So do the other writes at any time, since they may have waited across a rescue.
 
-**The test.** `TestAnUpdateListsNoCertificatesUnlessThereHasBeenARescue` in internal/owner.
+**Since then** [another guard](next-write-takes-a-lost-version.md) has replaced that one. It too reads no certificate unless there has been a rescue: `TestAWriteLooksForLostOnesOnlyIfThereHasBeenARescue` in internal/cli/own.

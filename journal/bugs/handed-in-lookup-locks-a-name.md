@@ -8,4 +8,4 @@
 
 **The fix.** The missing version has [a stake](frozen-for-good.md), which the plan lists. The owner releases that, and writes the version again. If that gives the very same record, `ark renew` with the lookup puts the next one back.
 
-**The tests.** `TestASavedLookupPutsBackAFrozenWrite`, in internal/cli/read, and `TestAMissingVersionHasAStake`, in internal/server/rescue.
+**Since then** [a rescue replays proofs](../rescue-by-replay.md) and freezes nothing, so a missing version locks no name. `TestASavedLookupServesAsTheCertificateOfALostWrite` in internal/cli/own shows that `ark renew` and `ark submit` take a lookup.

@@ -6,6 +6,8 @@
 
 **The fix.** An update is held back only once it is within its grants and has a place. It does not have the name's turn meanwhile, so it delays no other secret.
 
-**The test.** `TestAnUpdateThatIsHeldBackNeedsItsGrantsAndAPlace`.
+**The test.** `TestAnUpdateThatIsHeldBackNeedsAPlace`.
 
 **The cost.** A tool whose clock is ahead gets SERVFAIL while 64 of its updates are held.
+
+**Since then** an update beyond its grants is held back too, but only with one of its secret's places, so the bound stands.

@@ -8,4 +8,4 @@
 
 **The fix.** A handover always removes them. `Rewrite` and `Remove` refuse to change the manager, and `Remove` also refuses to bring a record from beyond the limit into force. `ark edit` can remove such lines.
 
-**The test.** Those in `zone/include_test.go`, `TestATransferRemovesAnIncludeThatDoesNotCountYet` and `TestARedeemedNameKeepsNoIncludeThatDoesNotCountYet`.
+**The test.** Those in `zone/compose/include_test.go`, `TestATransferRemovesAnIncludeThatDoesNotCountYet` and `TestARedeemedNameKeepsNoIncludeThatDoesNotCountYet`.

@@ -8,10 +8,12 @@
 
 **The fix.** A seat may rejoin three times in quick succession, and then at the old pace. The nonce is still never stored.
 
-**The tests.** `TestAnOperatorThatIsKilledWhileItRejoinsIsSoonBack`, also with checkpoints 3 s apart, and `TestFreshLookupsSoonReturnAfterEachOfThreeBlackoutsInARow` in the simulator, and `TestASeatRejoinsThriceAtOnceAndThenAtThePaceOfTheRules`.
+**The tests.** `TestAnOperatorThatIsKilledWhileItRejoinsIsSoonBack`, also with checkpoints 3 s apart, and `TestFreshLookupsSoonReturnAfterEachOfThreeBlackoutsInARow` in the simulator.
 
 **The cost.** It changes the fold, so the protocol is now version 3, and an upgrade stops all operators at once. The two rules agree on any log in which no seat has rejoined in the last `rejoin_checkpoints`, which is why the guide has you wait for that. Four liars can end twelve epochs in a row, where they could end four, but no more in the long run.
 
 **Tried against it.** A second reader restarted or wiped one of 13 operators two to six times, each time as its grant came. It was back in 1.6 s after two or three, and in 15 to 18 s after four to six. In 200 random runs of the simulator, mostly of four seats, with 685 blackouts and 2,618 kills of unproven operators, nothing gave.
 
 **What is left.** A seat that restarts more often than that still waits its turn.
+
+**Since then** [a rejoin ends one seat's life](../lives.md) and no epoch, so rejoins are not rationed. The ration applies only to blocks that earlier releases decided: `TestInLegacyBlocksASeatRejoinsThriceAtOnceAndThenAtThePaceOfTheRules`.

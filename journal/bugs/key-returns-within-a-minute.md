@@ -12,4 +12,4 @@
 
 **What was tried.** With [an earlier patch](../../experiments/recovery/spare-waits.patch), an operator that has no log waits out that minute before it asks to rejoin. The marked test passes, once its script waits a minute too. But in 49 seeds the slowest recovery took 65 s, where the slowest of 2,000 took 24.5 s without it, and a step of progress is allowed 60 s. So it spends one of the four faults for a minute at every lost disk, to save one for seconds in a rare case. Nor does it cover a spare that is a clone of the machine, which would take the same wait at every boot.
 
-**The tests.** `TestAKeyThatReturnsFromASpareAnswersNoReaderInItsOldEpoch`, `TestAttackByPulsingAnEndedEpochToAKeyThatReturns` and `TestAProcessThatWasDownForLongEndsNoEpoch`, in the simulator.
+**The tests.** `TestAKeyThatReturnsFromASpareAnswersNoReaderInItsOldLife`, `TestAttackByHeartbeatsOfAnEndedEpochToAKeyThatReturns` and `TestAProcessThatWasDownForLongNeedsNoRejoin`, in the simulator.

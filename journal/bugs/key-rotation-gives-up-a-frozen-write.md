@@ -8,4 +8,4 @@
 
 **The fix.** Only `ark release` takes a stake, and it says what that gives up. A program that uses the library can still change one.
 
-**The test.** `TestOwnersThawAVersionForWhichNoCertificateExists`, in internal/cli/read.
+**The test.** `TestOnlyAReleaseTakesAThawToken`, in internal/cli/shell. A stake is now called a thaw token, and only [older rescues](../rescue-by-replay.md) gave them out.

@@ -4,7 +4,7 @@
 
 **The cause.** A request's nonce dies with its process, so each kill costs a new rejoin. In a busy shard a seat's third waits for 30 checkpoints, and its fourth for 60.
 
-**What was tried.** With [a seat's first three requests of a day seconded](../../experiments/progress/killed-rejoin-starts-again.patch), and not only [the first](one-liar-spends-the-rejoins.md), the test passes. But four liars could then end 12 epochs at once, and `TestAttackByHavingEveryRequestSeconded` fails.
+**What was tried.** With [a seat's first three requests of a day seconded](../../experiments/progress/killed-rejoin-starts-again.patch), and not only [the first](one-liar-spends-the-rejoins.md), the test passes. But four liars could then end 12 epochs at once, and the test of that attack failed. It has gone with the ration, since [a rejoin ends no epoch](../lives.md) now.
 
 **The cure.** The machine's memory holds the nonce of a waiting request, and the next run takes that request up. It is erased there before the key votes, so no earlier run has spoken under a nonce that is taken up. A spare may have run since it was granted, so that run waits at [the fence](key-returns-within-a-minute.md), which is why this had to come second.
 

@@ -22,5 +22,6 @@ A laggard that has caught up since, and makes its survey with an earlier build, 
 
 **The cost.** After a key has been replaced, a plan may call fewer writes certified, and list more. An operator whose ledger is just behind the new roster does not count among five, so liars can contest a little more. No format has changed.
 
-**Tried against it.** In three rescues during a handover, a tester's plans listed 2, 8 and 2 ordinary lost races in the words that a theft would get. A record that nobody has endorsed now gets other words, and one that its owner has not signed is not listed:
-`TestTheLoserOfARaceIsToldFromARecordThatMayHaveBeenSaved`.
+**Tried against it.** In three rescues during a handover, a tester's plans listed 2, 8 and 2 ordinary lost races in the words that a theft would get. A record that nobody has endorsed now gets other words, and one that its owner has not signed is not listed.
+
+**Since then** [a rescue replays proofs](../rescue-by-replay.md), and lists a rival of a kept record only if it is proven to have won. So lost races are not listed, and their words and their test are gone.

@@ -12,7 +12,7 @@ A stale lookup that reached every operator returned the thief's version, since i
 **The fix.** A reader bears with a retired signer only while the shard may still be in the handover from that key. It knows better once it has been handed the change, has heard of the next, or has verified a checkpoint of the new roster.
 A home and the web page remember that, and the Go and Python lookups judge each answer by what all the servers have shown. An audit passes over such checkpoints, and a primary starts afresh if its pages have been replaced.
 
-**The tests.** `TestAttackByAnAnswerFromTheLaggardsLedger` in the simulator, `TestALedgerThatALaggardOnceSignedDeceivesNobody` in internal/server/audit, `TestTheEndOfAHandoverIsRememberedAsSoonAsItIsSeen` in internal/cli, the vectors whose names begin "no statements",
+**The tests.** `TestAttackByAnAnswerFromTheLaggardsLedger` in the simulator, `TestALedgerThatALaggardOnceSignedDeceivesNobody` in internal/server/audit, the vectors whose names begin "no statements",
 and a test each of the page and of the Python lookup.
 
 **The cost.** A reader that knows better gets no stale answer from a server that has no checkpoint since the change. That includes one that is handed the change during the handover. A home has an empty file for each shard and roster. One that has followed a forged chain keeps those too, and so may refuse stale answers in later handovers.
@@ -29,8 +29,8 @@ To take neither would bring back stale-between-keys, which needs no liar. To tak
 
 `TestAReaderThatHasOnlyHeardOfAChangeRefusesTheLaggardsLedger` in the simulator showed it.
 
-**A race in the fix.** The end of a handover was made known first and stored afterwards, so a command could act on it, and exit, with nothing stored. That made `TestTheEndOfAHandoverIsRememberedAsSoonAsItIsSeen` fail once on busy cores. It is now stored first,
-and other checkpoints wait for that write, once for each shard and roster. The test is `TestTheEndOfAHandoverIsStoredBeforeAnyoneCanActOnIt`.
+**A race in the fix.** The end of a handover was made known first and stored afterwards, so a command could act on it, and exit, with nothing stored. That made the test of that memory fail once on busy cores. It is now stored first,
+and other checkpoints wait for that write, once for each shard and roster. Both tests went with that memory, in the second fix.
 
 ## The second fix: no exception
 

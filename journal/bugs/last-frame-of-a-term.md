@@ -8,7 +8,7 @@
 
 **The fix.** The signer is told the log's height when a term ends. The simulator's referee now demands that statements show all that an operator has endorsed.
 
-**The tests.** `TestAttackOnTheLastFrameOfATerm` in the simulator. A mutation takes the fix out, and must be caught.
+**The tests.** `TestAttackOnTheLastFrameOfASession` in the simulator. A mutation takes the fix out, and must be caught.
 
 **The cost.** Nothing.
 

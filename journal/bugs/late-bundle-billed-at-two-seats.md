@@ -10,4 +10,4 @@
 
 **The cost.** A bill comes one exchange of shares later.
 
-**The test.** `TestASeatThatGetsTheFirstSeatsBundleLateDoesNotBillTheClaim`, in internal/core/desk.
+**Since then** [bills count the names that are won](../certified-bills.md), in the certified state, so a seat keeps no tabs, and a repeat cannot count. `TestBillsAreExactBesideKillsAndLostDisks` in the simulator hands each claim to two seats again and again, kills one of them, and demands an exact bill.

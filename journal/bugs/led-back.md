@@ -9,10 +9,12 @@ They entered that epoch again with nothing said, took their own old batches for 
 
 **The fix.** An operator never enters an earlier epoch than the one that it stands in. There are two chains only if the roster has lost a key, so there is a later roster, and it waits for a checkpoint of that.
 
-**The tests.** `TestLaggardsAreNotLedBackToAnEarlierEpoch` in the simulator, with a mutation. The earlier tests of laggards could not have shown this after the healing, because the simulator counted laggards as liars, who never give up their memory. They now do.
+**The tests.** `TestLaggardsAreNotLedBackToAnEarlierLife` in the simulator, with a mutation. The earlier tests of laggards could not have shown this after the healing, because the simulator counted laggards as liars, who never give up their memory. They now do.
 
 **The cost.** None on one chain.
 
 **Tried against it.** The first cure compared epochs only within a roster. [The fourteenth attack](../attacks-on-the-fixes.md#the-fourteenth) led operators back to an earlier roster in two ways: by checkpoint 0, which needs no signature, after they had left a rival, and by a forged checkpoint after the loss of a ledger.
 The rule now covers rosters too. `TestLaggardsThatLeaveARivalAreNotLedBackToTheStart` and `TestALaggardThatLosesItsLedgerIsNotLedBackToAnEarlierRoster` show both, and the first has a mutation.
 A ledger that is void may still be taken back to checkpoint 0, and is then fetched again.
+
+**Since then** [a rejoin ends one seat's life](../lives.md) and no epoch, so the first test leads the four into later lives.

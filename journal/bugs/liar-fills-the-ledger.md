@@ -10,6 +10,6 @@ Liars could once [pass their lanes' rates](liars-pass-their-lanes.md) too.
 
 **What is left.** At a landrush's rates, liars can still fill a disk of the guide's size within the hour. A registry that exists keeps its rates until the parties amend them.
 
-**The tests.** `TestTheFoundersOfAPublicRegistryMustChooseHowFastItsLedgerMayGrow`, in internal/cli/govern, and deploy/alerts_test.yml.
+**The tests.** One of `ark genesis create`, and deploy/alerts_test.yml.
 
 **Since then** each seat has [a daily budget](../junk.md), which bounds liars at any rates. So the founders no longer have to give those, and `TestAttackByFillingTheLedger` has taken the place of the first test.

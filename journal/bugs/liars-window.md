@@ -38,4 +38,4 @@ The window begins again, and does not merely pause, since the claimants who were
 
 The bound is 120 checkpoints, or one to two minutes, which is meant to cover a reboot and an administrator's vouching for the disk. Without that word the operator needs a rejoin, which waits for the window, so the window waits in vain. It is no higher because an epoch cannot end in a window, so a rejoin and a change of roster wait too, and because the write-ahead log cannot be trimmed past a waiting bundle.
 
-**The tests.** `TestAWindowWaitsForAnOperatorThatHonestClaimsNeed` and `TestAttackByCensoringThroughoutAShortWindow` in the simulator, those of `fold/absence_test.go`, and the world "an absence" in `spec/gate`, which breaks without any one of six rules.
+**The tests.** `TestAWindowWaitsForAnOperatorThatHonestClaimsNeed` and `TestAttackByCensoringThroughoutAShortWindow` in the simulator, those of `executor/absence_test.go`, and the world "an absence" in `spec/gate`, which breaks without any one of six rules.

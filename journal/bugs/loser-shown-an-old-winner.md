@@ -12,4 +12,6 @@
 
 **The cost.** A loser waits for the lookup, and its outcome is unknown while none is answered. [An earlier measurement](../the-clients-path.md) of that lookup gave losers a median of 725 ms, against 532 ms without. It has not been measured again.
 
-**The test.** `TestAFirstOwnerOfAMomentAgoKeepsNobodyFromAReleasedName` in client. `TestNoLookupFollowsAClaimThatIsWon` replaces the test that demanded the shortcut. In js/test/owner.test.js, "a first owner of a moment ago does not hide that the name has been released" replaces the two tests of its shortcut.
+**The test.** `TestAFirstOwnerOfAMomentAgoKeepsNobodyFromAReleasedName` in client. In js/test/owner.test.js, "a first owner of a moment ago does not hide that the name has been released" replaces the two tests of its shortcut.
+
+**Since then** operators vouch for the record that each claim has lost to, so the Go client needs no lookup: `TestNoLookupFollowsAClaimWhetherItIsWonOrLost`. `TestTheProofOfAnEarlierLossKeepsNobodyFromAReleasedName` replays such a proof after a release.

@@ -8,6 +8,6 @@
 
 **The fix.** It keeps the reply that it asked for until it asks again, and takes it up as soon as the pulses show it.
 
-**The test.** `TestAnOperatorResumesFromACheckpointThatIsNewerThanThePulses` in the simulator, with a mutation.
+**The test.** `TestAnOperatorResumesFromACheckpointThatIsNewerThanTheHeartbeats` in the simulator, with a mutation.
 
 **The cost.** One snapshot is held in memory for up to 300 ms.

@@ -9,4 +9,4 @@ Those others then fetch it again, and found every copy malformed. With the liars
 
 **The fix.** The old form is checked exactly as it was. Whatever a release has accepted may be due in its log.
 
-**The tests.** `TestLogsOfProtocol3FoldToTheSameWinners`, from disks that db7e27c wrote, and `TestCheck` with its old bounds.
+**The tests.** `TestLogsOfProtocol3GiveTheSameWinners`, from disks that db7e27c wrote, and `TestCheck` with its old bounds.

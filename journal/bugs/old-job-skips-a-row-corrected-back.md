@@ -14,6 +14,4 @@ If a later row is of this job and command, the row is written. If all later rows
 **The cost.** A cell that was mended, as by a final dot, cannot be guessed. After such a row, an older row of `ark bulk set` exits with 3 and asks for a new job, even if the two were of different jobs.
 An older row of `ark bulk claim` still gives its earlier result then, which is wrong only if the same job has claimed the name anew after a release.
 
-**The test.** `TestARowThatIsCorrectedBackInAnOlderHomesJobIsNotCalledSaved` in internal/cli/bulk.
-
-**Since then** [a row is a request of its own](../request-ids.md), so one that is corrected back is told its first outcome, and the guess is gone.
+**Since then** [a row is a request of its own](../request-ids.md), so one that is corrected back is told its first outcome, and the guess is gone. `TestNoRowOfAnOlderHomesJobIsWrittenAgain` in internal/cli/bulk demands that such a row is called superseded, and not saved.

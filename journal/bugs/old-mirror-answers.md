@@ -20,7 +20,7 @@ An Answer has a new last field, which older releases skip. There is a new file, 
 
 **Tried against it.** A liar that stays ahead for ever, alone and beside honest operators; a liar that shows checkpoint 0; a download that never ends; a disk that is only just behind.
 On real processes, new clients still showed old records in 9 of 41 checks, while the mirrors were cut off and the operators well. A client gave the other servers only half a second after the first answer, and now gives them 3 s if that says it is old.
-That left 8 of 53, for the main cause was another: a client asked each seat's relay, and never its operator. It now [asks the operators themselves](stale-from-relays-only.md) too. The same run then had none in 62. The tests of both are named `TestAReader…`.
+That left 8 of 53, for the main cause was another: a client asked each seat's relay, and never its operator. It now [asks the operators themselves](stale-from-relays-only.md) too. The same run then had none in 62. The tests are `TestAReaderWaitsForFartherServersIfTheFirstAnswerIsOld` and `TestAReaderGoesPastRelaysThatAreCutOffToTheirOperators`.
 
 **An independent attack.** By reading, it tried liars who drip pages, who each show another checkpoint that nobody serves, and who show old ones to make a server seem level. Each wait that they can cause ends with the true pages that exist, and nothing was found.
 

@@ -10,6 +10,8 @@
 
 The first fix also left out an outset of zero when it wrote a pulse. A field that a later release adds was then read as a short outset, and `TestARollingUpgradeUnderLoad` failed. It is now always written.
 
-**The tests.** `TestAPulseOfABuildThatNamesNoOutsetIsRead` in wire, and `TestAFrameIsReadWithEachEndingThatABuildHasWritten` in the signer.
+**The test.** `TestAFrameIsReadWithEachEndingThatABuildHasWritten` in the signer.
 
 **The cost.** A peer of the earlier build never counts as gathered, so a change of roster must wait until the upgrade is over.
+
+**Since then** protocol 4 has stopped reading such pulses, and their test has gone. `TestEveryFieldTravels` in wire demands that none is read without its end.

@@ -11,4 +11,4 @@ A ration for each seat in the fold had been tried, and those [could not follow i
 
 **The cost.** A second liar's request looks like an honest one. So four liars [end five epochs at once](five-ends-at-once.md) in a day, where they ended two. Each operator counts in its memory, so after an honest operator's restart they can end four more.
 
-**The tests.** `TestAttackBySpendingTheRejoins` and `TestAttackByHavingEveryRequestSeconded` in the simulator, each with a mutation.
+**Since then** [a rejoin ends one seat's life](../lives.md) and no epoch, so rejoins are neither rationed nor seconded. `TestAttackByAskingToRejoinForMinutes` and `TestABootedOperatorAnswersSoonWhileLiarsRejoin` in the simulator show that an honest operator is soon back beside liars who keep rejoining.

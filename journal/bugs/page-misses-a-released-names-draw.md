@@ -16,4 +16,4 @@ The page later won only 2 of 12 such races. In 60 more, one at a time, with Chro
 
 **What is left.** Over plain HTTP a browser has six connections to a host, so with many tabs claiming at once the lookup waits behind their claims.
 
-**The test.** `TestThePageFindsThatANameIsReleasedWithoutWaitingForADraw` in internal/gateway/web.
+**Since then** [a claim links to no release](../claims-without-a-link.md), so it enters the draw with no lookup. The test is `TestThePageEntersADrawForAReleasedNameWithNoLookAtIt` in internal/gateway/web.

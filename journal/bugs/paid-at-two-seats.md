@@ -8,4 +8,4 @@
 
 **The cost.** The second seat pays from its allowance, and bills nobody. That still comes out of the sponsor's quota, as does a claim that is paid for again after an epoch's end. Otherwise it would come out of somebody else's.
 
-**The test.** `TestOfTwoSeatsThatEnterAClaimOnlyTheFirstBillsIt`, in internal/core/desk.
+**Since then** [bills count the names that are won](../certified-bills.md), in the certified state, so a seat keeps no tabs, and a repeat cannot count. `TestBillsAreExactBesideKillsAndLostDisks` in the simulator hands each claim to two seats again and again, kills one of them, and demands an exact bill.

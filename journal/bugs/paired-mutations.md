@@ -11,6 +11,6 @@
 | A twin has a key of its own | `TestAttackByRushingASpoiltCopyToEverySeat` |
 | A seat does not rely on its bundle of a twin | `TestASeatDoesNotRelyOnItsOwnBundleOfASpoiltCopy` |
 | `FinishWithin`; `Leeway` | It went with the brake, which [the windows](../windows.md) have replaced |
-| Recaps wait for longer than copies; blocks have a budget of their own | `TestARecapLeavesHelpForBlocksAtOnceAndForCopiesBeforeTheNextRecap` |
+| Recaps wait for longer than copies; blocks have a budget of their own | `TestARetransmissionLeavesHelpForBlocksAtOnceAndForCopiesBeforeTheNextRetransmission` |
 | The seat counts what it has sent | `TestWhatASeatHasSentIsNoPartOfItsAllowance` |
 | A quota counts what it holds | `TestHowTheAllowanceIsDivided` |

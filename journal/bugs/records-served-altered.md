@@ -11,6 +11,6 @@ Our check that a record survives encoding compared two copies that had lost the 
 
 **The test.** `TestARecordIsServedAsItIsWrittenOrElseRefused` fails without it. The tester's `ark add` is now refused with the reason.
 
-**Tried against it.** A tester found that `ark updates` still saved such a URI altered, since an earlier check had packed it. It is now refused: `TestARecordThatWouldBeSavedAlteredIsRefused`. `ark remove` cannot match a record that is now unreadable, and so it points to `ark edit`.
+**Tried against it.** A tester found that `ark updates` still saved such a URI altered, since an earlier check had packed it. It was then refused, and is now saved exactly: `TestRecordsThatTheLibraryMisreadsAreSavedExactly`. `ark remove` cannot match a record that is now unreadable, and so it points to `ark edit`.
 
 **The cost.** An AMTRELAY record with a relay and the D bit cannot be served, except by delegating its host. Our own resolver [passes such a record on](honest-replies-altered.md).

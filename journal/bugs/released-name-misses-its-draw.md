@@ -10,4 +10,4 @@
 
 **The cost.** While lookups are refused in a draw, a client with waiting claims goes on trying one list at a time.
 
-**The test.** `TestAPlainClaimOfAReleasedNameEntersThatDrawThoughItsFirstLookupIsRefused`, in client.
+**Since then** [a claim links to no release](../claims-without-a-link.md), so it enters the draw with no lookup. The test is `TestAPlainClaimOfAReleasedNameSendsOneEnvelopeAndReadsNothing`, in client. A claim that may be a repetition still needs the read: `TestARequestsClaimOfAReleasedNameEntersThatDrawThoughItsFirstLookupIsRefused`.

@@ -12,4 +12,4 @@
 
 **The cost.** One more file in the home. A line that was typed by hand, or appointed by 691265f4, has no such certificate.
 
-**The test.** `TestRenewAppointsNoStrangerWhoHasClaimedTheManagersName` in internal/cli/own.
+**Since then** `ark renew` puts nothing back, and only [names each lost write](../../docs/recovery.md#left-out-writes) for its owner to submit. An appointment [names its manager's tenure](../references.md), so it serves nothing of a stranger's: `TestALostWriteThatIsSubmittedAgainAppointsNoStranger` in internal/cli/own.

@@ -6,4 +6,4 @@
 
 **The fix.** At a gap it says to keep the file. Named files, and those that `ark rescue certificates` copies, are taken by version.
 
-**The test.** `TestRenewPutsBackWritesThatNoSurveyShowed`, in internal/cli/own.
+**Since then** `ark renew` puts nothing back, and only [names each lost write](../../docs/recovery.md#left-out-writes) for its owner to submit. `TestLostWritesComeBackOnlyByTheCommandsThatRenewPrints` in internal/cli/own submits a write too early, is told which version must come first, and then brings both back.

@@ -6,4 +6,4 @@
 
 **The fix.** It takes `--sponsor` and `--sponsor-seats`.
 
-**The test.** `TestRenewPutsBackWritesThatNoSurveyShowed`, in internal/cli/own, gives those flags, in a registry with no quotas.
+**Since then** `ark renew` puts nothing back, and only [names each lost write](../../docs/recovery.md#left-out-writes) for its owner to submit. `ark submit` takes those flags. `TestALostClaimCanBeSubmittedAgainAsASponsors` in internal/cli/own gives them, in a registry with no quotas.

@@ -12,4 +12,4 @@
 
 **The cost.** The name's later versions wait too. If a stranger has claimed the server's name before `ark renew` runs, [the delegation comes back all the same](renew-trusts-a-name-that-a-stranger-took.md).
 
-**The tests.** `TestRenewPutsBackADelegationOnlyAfterItsServersName` in internal/cli/own, and `TestAGatewayDeletesNoDomainThatALeftOutWriteHasItsServerIn` in cmd/ark.
+**Since then** `ark renew` puts nothing back, and only [names each lost write](../../docs/recovery.md#left-out-writes) for its owner to submit. A delegation [names its server's tenure](../references.md), so it leads to no stranger: `TestALostWriteThatIsSubmittedAgainDelegatesToNoStranger` in internal/cli/own.

@@ -8,4 +8,4 @@
 
 **What is left**, by reading: a claim that includes a manager's name still waits for that name.
 
-**The test.** `TestRenewPutsBackTheClaimOfAReleasedNameThoughItsServersNameIsLeftOut`, in internal/cli/own.
+**Since then** `ark renew` puts nothing back, and only [names each lost write](../../docs/recovery.md#left-out-writes) for its owner to submit. No write waits for its server's name: `TestALostWriteThatIsSubmittedAgainDelegatesToNoStranger` in internal/cli/own submits one whose server's claim has not come back.

@@ -12,4 +12,4 @@
 
 **The cost.** An appointment waits for its manager's `ark renew`, and so do the name's later versions. A home that has no certificate of the manager's name cannot tell if a stranger has claimed that and reached the version meanwhile.
 
-**The tests.** Those of internal/cli/own/left_out_plan_test.go.
+**Since then** `ark renew` puts nothing back, and only [names each lost write](../../docs/recovery.md#left-out-writes) for its owner to submit. An `$INCLUDE` line [names a tenure](../references.md), so it serves nothing of a stranger's: `TestALostWriteThatIsSubmittedAgainAppointsNoStranger` in internal/cli/own.

@@ -12,4 +12,4 @@
 
 **The cost.** None.
 
-**The test.** `TestNoClaimOrReleaseIsCalledNeedlessThatRenewWouldUndo` in internal/cli/own.
+**Since then** `ark renew` puts nothing back, and only [names each lost write](../../docs/recovery.md#left-out-writes) for its owner to submit. So it undoes nothing, and a command that needs no record is not refused. `TestLostWritesComeBackOnlyByTheCommandsThatRenewPrints` in internal/cli/own shows that it writes nothing.

@@ -12,4 +12,4 @@
 
 **The cost.** Until `ark renew` has run, even a change of such a domain's contacts gets 2400.
 
-**The tests.** `TestAGatewayTakesNoCommandThatRenewWouldUndo` in cmd/ark, and `TestNoCommandTakesTheVersionOfALeftOutWrite` in internal/cli/own.
+**Since then** `ark renew` puts nothing back, and only [names each lost write](../../docs/recovery.md#left-out-writes) for its owner to submit. So it undoes nothing, and a command that needs no record is not refused. `TestLostWritesComeBackOnlyByTheCommandsThatRenewPrints` in internal/cli/own shows that it writes nothing.

@@ -12,4 +12,4 @@
 
 **The cost.** A delegation to a released name comes back, with a warning. If the release came after the rescue, or a later claim was left out, that name is free for a stranger until its owner acts.
 
-**The test.** `TestRenewPutsBackADelegationWhoseServersNameHasBeenReleased` in internal/cli/own.
+**Since then** `ark renew` puts nothing back, and only [names each lost write](../../docs/recovery.md#left-out-writes) for its owner to submit. No write waits for its server's name: `TestALostWriteThatIsSubmittedAgainDelegatesToNoStranger` in internal/cli/own submits one whose server's claim has not come back.

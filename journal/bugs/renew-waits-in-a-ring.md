@@ -10,4 +10,4 @@
 
 **The cost.** Such a name is delegated to a free one until that is back too.
 
-**The test.** `TestRenewPutsBackClaimsThatDelegateToEachOther`, in internal/cli/own.
+**Since then** `ark renew` puts nothing back, and only [names each lost write](../../docs/recovery.md#left-out-writes) for its owner to submit. No write waits for its server's name: `TestALostWriteThatIsSubmittedAgainDelegatesToNoStranger` in internal/cli/own submits one whose server's claim has not come back.

@@ -10,4 +10,4 @@
 
 **The cost.** Claims at such a seat wait for one or two files of the keep to be replaced. That was not measured. The file `quotas` has a second version, and the first is still read.
 
-**The tests.** `TestBillsAndQuotasAreExactThoughTheSeatStopsUnderLoad`, in internal/server/operator, and `TestASponsorsClaimLeavesOnlyOnceItsTabIsStored`, in internal/core/desk.
+**Since then** [bills count the names that are won](../certified-bills.md), in the certified state, so a seat keeps no tabs. `TestBillsAndQuotasAreExactThoughTheSeatStopsUnderLoad` in internal/server/operator still demands the exact bill, and the idle sponsor's whole quota.

@@ -12,4 +12,4 @@
 
 **The cost.** Seats can tell that two sponsored runs came from one home. A change of roster still needs a new envelope, and so does a claim that release 691265f4 left pending.
 
-**The test.** `TestASponsorsClaimThatIsRunAgainTravelsInTheSameEnvelope` in internal/cli/own.
+**Since then** [bills count the names that are won](../certified-bills.md), in the certified state, so a new envelope is not billed again, and the secret is gone. `TestBillsAreExactBesideKillsAndLostDisks` in the simulator repeats claims in new envelopes.

@@ -10,4 +10,4 @@
 
 **The cost.** One small read for each write that bills. In an hour that both copies have, the smaller count is not billed: the tester's run bills 101 of 102.
 
-**The test.** `TestADayThatIsPutBackUnderARunningOperatorIsNotWrittenOver`, in internal/server/sponsors.
+**Since then** [bills count the names that are won](../certified-bills.md), in the certified state, so an operator no longer writes such files, and needs no backup of its bills: `TestEveryOperatorHasEachHoursBillThoughTheSeatHasLostBothDirectories` in internal/server/operator.

@@ -4,7 +4,7 @@
 
 **Found by** a model that read the documents. The default had been raised, which gave every rush in the simulator more room for the same load.
 
-**How it shows.** All the `TestRush` tests were run with the earlier lanes. Nineteen pass, the two that are expected to fail still do, and two more fail.
+**How it shows.** All the `TestRush…` tests were run with the earlier lanes. Nineteen pass, the two that are expected to fail still do, and two more fail.
 
 | Test | Unanswered | p99 | Its limit |
 |---|--:|--:|--:|

@@ -12,7 +12,7 @@ It was the fifth hole in that count, after [the four of the ninth attack](../att
 **The fix.** Readers no longer count. A quorum is retired once its roster has lost any key, in Go, JavaScript and Python. Operators use the same test wherever they refused a retired signer.
 The attacker's own cures were narrower: one for early certificates, and one for operators.
 
-**The tests.** `TestAttackByCompletingAnEarlyCertificateWithLaggards` and `TestAttackByAddingAWipedOperatorToEarlierLaggards` in the simulator, and the vector "under an earlier roster, by keys that are all still seated".
+**The tests.** `TestAttackByCompletingAFastPathCertificateWithLaggards` and `TestAttackByAddingAWipedOperatorToEarlierLaggards` in the simulator, and the vector "under an earlier roster, by keys that are all still seated".
 
 **The cost.** Each change of key retires every saved certificate, where it had spared those that the old key had not signed. A write in the seconds of a handover waits for the new roster's first checkpoint, even if the outgoing operator is dead.
 So does an operator that has lost its memory. A rescue in those seconds has more in doubt.

@@ -12,4 +12,4 @@
 
 **The cost.** None.
 
-**The test.** `TestASecondRescueDoesNotBringBackAWriteThatTheFirstHasEnded` in internal/cli/own.
+**Since then** `ark renew` puts nothing back, and only [names each lost write](../../docs/recovery.md#left-out-writes) for its owner to submit. So it no longer chooses between two records of a version. `TestLostWritesComeBackOnlyByTheCommandsThatRenewPrints` in internal/cli/own shows that it writes nothing.

@@ -10,4 +10,4 @@
 
 **What is left.** A home that has neither cannot tell that the write was ended. `renew` names an ended write each time, and a packed one cannot be removed as it advises.
 
-**The tests** are in internal/cli/own/ended_write_test.go.
+**Since then** `ark renew` puts nothing back, and only [names each lost write](../../docs/recovery.md#left-out-writes) for its owner to submit. So it no longer chooses between two records of a version. `TestLostWritesComeBackOnlyByTheCommandsThatRenewPrints` in internal/cli/own shows that it writes nothing.

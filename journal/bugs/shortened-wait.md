@@ -6,6 +6,6 @@
 
 **The fix.** A shard does not rest while any seat would have to wait. Under rules that have not changed, that adds nothing.
 
-**The test.** `TestASeatRejoinsAtRestAfterTheWaitHasBeenShortened` in the simulator, with a mutation.
-
 **The cost.** An idle shard makes checkpoints at its usual pace for longer after such a change. The seat still waits for up to twice what the old rule demanded.
+
+**Since then** [a rejoin ends one seat's life](../lives.md) and no epoch, so there is no wait to shorten. `TestASeatRejoinsAgainAndAgainAtRest` in the simulator demands six quick returns on an idle shard.

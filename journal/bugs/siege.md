@@ -91,7 +91,7 @@ The rest ran on one AMD EPYC machine of 32 cores, whose host has other tenants. 
 
 The last three rows are the code that was kept. Its two passes do not show that the short siege always passes, since the fourth cure does nothing for the updates that failed in the third row.
 
-**The tests** of the first cause are `TestStrangersCannotFillALinkThatSuitsTheRules`, which was expected to fail until then, `TestStrangersCannotFillTheLinkWithOutcomesEither`, `TestAMobsLookupsFollowTheRulesAndLeaveRoomForAModestReader`,
+**The tests** of the first cause are `TestStrangersCannotFillALinkThatSuitsTheRules`, which was expected to fail until then, `TestStrangersCannotFillTheLinkWithOutcomesEither`, `TestAMobsLookupsFollowTheConfiguredLimitAndLeaveRoomForAModestReader`,
 `TestStrangersShareTheRepliesBySource`, `TestHangingUpWinsASourceNoMoreTurns` and `TestNarrowLanesAreNotKeptWarmForMoreThanTheirLinkCarries`. That of the second is `TestAnUpdateThatWasTakenOnWaitsForRoom`.
 Those of the third are `TestACensoredNameIsReadThoughTheHonestAreSlowToReach` and `TestAnAskThatIsOutrunStandsForItsOtherNames`. Each fails without its half of the fix.
 That of the fourth is `TestAStripeStaysOpenWhileOneOfItsNamesIsWaitedFor`.

@@ -8,7 +8,7 @@
 
 **The fix.** It fetches the pages first, and takes part as before until it has them. If they do not come, it [fetches only what five peers have](one-bait-after-another.md) for `ResumeAfter`, so that the one before gets a turn. That made two earlier cures needless, and they are gone: going back to the old state, and passing the certificate on.
 
-**The tests.** `TestAnOperatorKeepsItsTermUntilItHasThePages`, and the three tests `TestAttackByBaiting…`, in the simulator, with mutations.
+**The tests.** `TestAnOperatorKeepsItsSessionUntilItHasThePages`, and the three tests `TestAttackByBaiting…`, in the simulator, with mutations.
 
 **The cost.** An operator that is far behind can still be kept waiting for 10 to 20 s by each checkpoint that liars hold back.
 

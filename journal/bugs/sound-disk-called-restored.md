@@ -10,4 +10,4 @@
 
 **The fix.** The keep's note also speaks for a log that is one frame longer, which is all that a crash can leave. When a new key first starts on its prepared directory, the keep saves the other's progress in the file `paused`, and judges that directory by it. Earlier builds ignore the file.
 
-**The test.** `TestAClockThatIsSetBackBeforeACrashAccusesNoLog` and `TestTwoKeysOfAHandoverMayTakeTurnsOnOneKeep`. `TestTheTurnOfAnotherKeyExcusesNoRestore` attacks the second fix.
+**The test.** `TestAClockThatIsSetBackBeforeACrashAccusesNoLog` and `TestTwoKeysOfAHandoverMayTakeTurnsOnOneGuard`. `TestTheTurnOfAnotherKeyExcusesNoRestore` attacks the second fix.

@@ -12,4 +12,4 @@
 
 **What is left.** [A free name that such a rescue froze](stakeless-claim-stays-frozen.md) has no owner to consent.
 
-**The test.** `TestASlotThatWasFrozenWithoutStakesCanBeGivenUp`, in internal/server/rescue.
+**Since then** [a rescue replays proofs](../rescue-by-replay.md) and freezes nothing, so it gives out no stakes either, and this fix and its test are gone. Such a version [waits for its certificate](../../docs/recovery.md#frozen-writes), unless a rescue with 95d457b7 has given it stakes. No test thaws it by those.

@@ -9,7 +9,7 @@
 **The fix.** An answer with no statements may rest on a checkpoint of which five signers are still seated. One of those is honest. That holds in Go, JavaScript and Python, which has gained `lookup --stale`.
 A server shows its checkpoint's record in place of a newer one whose own certificate has a retired signer.
 
-**Tests.** `TestCertifiedRecordsCanBeReadInAnOutageThatFollowsAChangeOfKey`, and the vectors whose names begin "no statements".
+**Tests.** `TestAStaleReadIsAnsweredBetweenAChangeOfKeyAndTheNextCheckpoint`, and the vectors whose names begin "no statements".
 
 **The cost.** A certificate that is saved from such an answer is retired, so `ark verify` does not take it.
 

@@ -8,6 +8,6 @@
 
 **The fix.** Once a roster has given way to a rival, the core checks a message's headers again as it receives it. Checkpoints and evidence were judged again already.
 
-**The test.** `TestAPulseThatWasVerifiedUnderARivalCostsALaggardNothing` in the simulator.
+**The test.** `TestAHeartbeatThatWasVerifiedUnderARivalCostsALaggardNothing` in the simulator.
 
 **The cost.** Such an operator takes one more hash for each header, until it is restarted.

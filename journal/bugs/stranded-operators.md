@@ -20,4 +20,4 @@ The first two were shown in the simulator, where no claim was answered. The othe
 - *Any liar could depose an honest leader*, by passing its blocks on sooner than they came from the leader. A block that a peer brought first counted as tardy. It now counts only if the leader's own copy is late.
 - *A leader could stay with blocks that were 450 ms late.* A mob's envelopes were spoilt for two operators, so that the ninth good receipt was a liar's. That came late, and passed for a queue. The lag now goes by the ninth receipt of any kind.
 
-**The tests** are in `stranding_test.go` of the simulator, and `detours_test.go` of package `order`.
+**The tests** are in `leader_change_attacks_test.go` of the simulator, and `detours_test.go` of package `order`.

@@ -11,7 +11,7 @@ And one that had heard told the frames apart by their roster's version alone, wh
 **The fix.** The plan takes no record on the word of a survey that shows neither the last rescue nor a checkpoint from since. That operator still counts among those who have halted, and among the five logs, since it has forgotten nothing.
 A survey tells the frames apart as verifiers tell signatures apart, by the epoch too.
 
-**Tests.** `TestASecondRescueDoesNotBringBackWhatTheFirstGaveUp`, `TestWhatARescueGaveUpIsNoRivalOfALaterWrite` and `TestASurveyLeavesOutWhatWasSaidUnderAChangeThatARescueGaveUp` fail without it.
+**Tests.** `TestASecondRescueDoesNotBringBackWhatTheFirstGaveUp`, `TestAWordFromBeforeARescueIsNotHeard` and `TestASurveyLeavesOutWhatWasSaidUnderAChangeThatARescueGaveUp` guard it.
 `TestAnOperatorThatHasLostItsRostersSinceARescueIsHeard` guards the other side. The tester's case carried the claim over before the fix, and did not after it, in one run each.
 
 **The cost.** A write that the first rescue gave up gets no second chance, even if its slot is still free. Its owner can submit it again.

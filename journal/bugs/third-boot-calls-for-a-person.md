@@ -10,4 +10,4 @@
 
 **The fix.** It does not call while the log has its request, a quorum is present, and checkpoints keep coming. When an intact disk may vote is unchanged.
 
-**The test.** `TestAnOperatorThatOnlyWaitsItsTurnCallsForNobody`.
+**The test.** `TestAnOperatorThatIsBeingLetInCallsForNobody`.

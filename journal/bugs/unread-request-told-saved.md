@@ -8,4 +8,4 @@
 
 **The fix.** The second request ends with an unknown outcome and the file's error, and can be run again.
 
-**The test.** `TestARequestThatCannotBeReadIsNotToldSavedBesideAnother`.
+**Since then** [a record carries its request's id](../request-ids.md), so no request reads another's file to know whose it is. `TestARecordThatWasSignedForAWordIsToldSavedOnlyToThatWord` in internal/owner shows that, and that an unreadable entry gives an unknown outcome.

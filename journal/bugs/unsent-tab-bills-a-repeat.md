@@ -10,4 +10,4 @@
 
 **The cost.** If the first tab was paid, and too few peers ever say so, the claim is not billed.
 
-**The test.** `TestATabThatWasNeverPaidDoesNotMakeARepeatCount`, in internal/core/desk.
+**Since then** [bills count the names that are won](../certified-bills.md), in the certified state, so a seat keeps no tabs, and a repeat cannot count. `TestBillsAreExactBesideKillsAndLostDisks` in the simulator hands each claim to two seats again and again, kills one of them, and demands an exact bill.

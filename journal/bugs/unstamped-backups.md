@@ -12,9 +12,9 @@ But nothing in a copy shows whether the key has run since it was made.
 The first cure looked at the file of the checkpoint, and another tester showed that a directory which d98578b had only prepared has none.
 The same sign now shows a log that `rsync` has put over a newer one after the keep was lost, which the tester had found by reading.
 
-**The tests.** `TestACopyOfAPreparedDirectoryIsLostMemoryUnlessItWasMovedOut`, `TestALogThatIsCopiedOverTheLastIsRecognisedWithoutTheKeep` and `TestABackupFromBeforeTheUpgradeIsRecognisedOnANewMachine` in custody.
+**The tests.** `TestACopyOfAPreparedDirectoryIsLostMemoryUnlessItWasMovedOut`, `TestALogThatIsCopiedOverTheLastIsRecognisedWithoutTheGuard` and `TestABackupFromBeforeTheUpgradeIsRecognisedOnANewMachine` in custody.
 
-**The cost.** A prepared directory has to be moved with `ark operator move`. If the clock was set back in an operator's last seconds before the upgrade, a crash or the loss of its keep, it may count as restored. A tester showed that the first cure did so even beside a sound keep: `TestAClockThatIsSetBackAccusesNoLogThatTheKeepKnows`.
+**The cost.** A prepared directory has to be moved with `ark operator move`. If the clock was set back in an operator's last seconds before the upgrade, a crash or the loss of its keep, it may count as restored. A tester showed that the first cure did so even beside a sound keep: `TestAClockThatIsSetBackAccusesNoLogThatTheGuardKnows`.
 Five parties that copy their directories as a step of the upgrade need a rescue, and `ark operator check` tells each beforehand.
 
 **Tried against it.** The mending for the clock had turned the sign off once the keep had seen any start. A third tester started five new machines empty, unpacked the backups over that, and forked the registry four times in four.

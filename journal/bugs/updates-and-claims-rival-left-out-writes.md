@@ -12,4 +12,4 @@
 
 **The cost.** One more lookup for such a claim.
 
-**The tests.** `TestAClaimDoesNotTakeTheVersionOfTheHomesOwnLeftOutClaim` in internal/cli/own, `TestPollTellsOfACreateThatARescueLeavesOutAndRenewPutsBack` in cmd/ark, and `TestNoUpdateTakesTheVersionOfALeftOutWrite` in internal/gateway/updates.
+**Since then** [one guard for lost writes](next-write-takes-a-lost-version.md) has replaced this one, and only `ark submit` puts a write back. The tests are `TestNoWriteTakesTheVersionOfALostOneUntilThatIsRestoredOrGivenUp` in internal/cli/own, which has a claim, `TestNoUpdateTakesTheVersionOfALostWrite` in internal/gateway/updates, and `TestNoCommandTakesTheVersionOfALostWrite` in internal/gateway/epp.

@@ -14,4 +14,4 @@ A write behind the versions of a lost home can never come back, and would stop i
 
 **The cost.** A write [may list its name's certificates](guard-lists-every-certificate.md). Jobs of 10,000 claims took 6.6 to 7.0 s of processor time, and 6.5 to 6.8 before. After a rescue, a script with `--from` or `--force` also exits with 3 until `ark renew` has run. A home that has no certificate of a left-out version [can still take it](rescue-loses-unlisted.md).
 
-**The tests.** Those of internal/cli/own/rival_of_left_out_test.go, `TestNoUpdateTakesTheVersionBeforeALeftOutWrite` in internal/gateway/updates, and `TestAGatewayWritesNoNoteIntoALeftOutVersionOfAnotherHome` in cmd/ark.
+**Since then** [one guard for lost writes](next-write-takes-a-lost-version.md) has replaced this one, and only `ark submit` puts a write back. The tests are those of internal/cli/own/lost_version_test.go, of which `TestNoWriteTakesTheVersionBeforeALostOne` has the gap. `TestNoUpdateTakesTheVersionOfALostWrite` in internal/gateway/updates and `TestNoCommandTakesTheVersionOfALostWrite` in internal/gateway/epp show that the gateways have that guard.

@@ -12,4 +12,4 @@
 
 **The cost.** None. At first [the guard missed that file too](give-up-misses-a-read-version.md).
 
-**The test.** `TestAVersionThatWasOnlyReadIsWatchedAndPutBack` in internal/cli/read.
+**The test.** `TestAVersionThatWasOnlyReadIsWatchedAndCanBeSubmittedAgain` in internal/cli/read.

@@ -9,7 +9,7 @@
 
 **The fix.** Whatever writes the note first writes the file that bars d98578b, so a halt and a move do too. The runbook's way back now deletes the note with the directory, and `ark operator check`, which is a step of every upgrade, fails if that was forgotten.
 
-**The tests.** `TestADirectoryThatTheKeepKnowsIsRefusedByABuildWithoutKeeps`, and `keep.txtar` in cmd/ark.
+**The tests.** `TestADirectoryThatTheGuardKnowsIsRefusedByABuildWithoutGuards`, and `keep.txtar` in cmd/ark.
 
 **The cost.** One more small file is synced at each start. A start that fails can close the way back. `check` also fails on a backup from before the upgrade, where it only said so.
 

@@ -12,4 +12,4 @@
 
 **The cost.** After an opening, a claim that depends on other .ark names leaves one lookup later. If that has no answer in two seconds, the claim goes with a warning, on the strength of the first check.
 
-**The test.** `TestAClaimThatHasWaitedChecksItsServersAgain` in internal/cli/own.
+**The test.** `TestAClaimThatHasWaitedDelegatesToNoNameThatWasReleasedMeanwhile` in internal/cli/own.
