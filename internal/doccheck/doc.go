@@ -1,2 +1,3 @@
-// Package doccheck holds tests only. They keep the project's documents from pointing at files and headings that are not there.
+// Package doccheck holds tests only. They keep the project's documents from pointing at files, headings and tests
+// that are not there.
 package doccheck
