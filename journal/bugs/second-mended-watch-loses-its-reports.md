@@ -10,6 +10,6 @@
 
 **The fix.** It still begins at the earliest of them, but for each name and word it replaces only the one that has been still for longest.
 
-**The cost.** If two watches are merged into one, later edits may repeat reports. A trial with another command still counts as the mending, and is the one to get the reports.
+**The cost.** If two watches are merged into one, later edits may repeat reports. This [was not enough](mended-twice-loses-the-other-watch.md).
 
 **The test.** `TestEachOfTwoWatchesThatAreMendedInTurnDeliversWhatWasWaiting` in internal/cli/read.

@@ -2,8 +2,10 @@ package read
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -33,8 +35,32 @@ func TestAWatchWhoseCommandLineIsEditedDeliversWhatWasWaiting(t *testing.T) {
 	if got := mail("shop", "other", "--like", "paypal,amazon"); !strings.Contains(got, "shop.ark version 2") || !strings.Contains(got, "paypa1.ark") {
 		t.Errorf("the mended command gets:\n%s", got)
 	}
-	if got := mail("shop", "--like", "paypal"); got != "" {
-		t.Errorf("after one more edit it gets these again:\n%s", got)
+	// The broken place may be that of yet another watch, which is still to be mended.
+	if got := mail("shop", "--like", "paypal"); !strings.Contains(got, "shop.ark version 2") || !strings.Contains(got, "paypa1.ark") {
+		t.Errorf("a third watch gets:\n%s", got)
+	}
+}
+
+func TestAnEditRepeatsNothingThatWasDeliveredOrHasWaitedTooLong(t *testing.T) {
+	for first, age := range map[string]time.Duration{"true": 0, "false": waitingKept} {
+		t.Run(first, func(t *testing.T) {
+			u := clitest.NewUser(t)
+			u.Want(exit.OK, "claim", "shop")
+			watchUntil(u, "watching", "shop", "--like", "paypal", "--exec", first)
+			u.SetElsewhere("; changed\n")
+			u.Elsewhere().Want(exit.OK, "claim", "paypa1")
+			if age > 0 {
+				watchUntil(u, "the command of --exec failed", "shop", "--like", "paypal", "--exec", first)
+				clitest.Must(0, os.Chtimes(clitest.Must(filepath.Glob(u.File("*/watch-*")))[0], time.Time{}, time.Now().Add(-age)))
+			}
+			for i, isWanted := range []bool{true, false} {
+				mailbox := u.File(fmt.Sprint("mailbox", i))
+				watchUntil(u, "watching", "shop", "--like", "paypal", "--exec", "cat >> "+mailbox)
+				if got, _ := os.ReadFile(mailbox); isWanted != (len(got) > 0) {
+					t.Errorf("after edit %d the command gets:\n%s", i+1, got)
+				}
+			}
+		})
 	}
 }
 
