@@ -79,6 +79,23 @@ func TestADraftWithItsOwnIDIsKnownWhateverHasBecomeOfTheOwnerAndTheData(t *testi
 	}
 }
 
+func TestAProgramThatClaimsANameOrElseSetsItWritesOnceForOneID(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		ctx, _, c := start(t, inproc.Options{})
+		deploy := func(from *record.Record) *client.Outcome {
+			next := record.After("a.ark", from, record.Format2)
+			next.Owner, next.Data, next.Request = sole(alice), []byte("; deployed"), record.RequestID{1}
+			return must(c.SignAndSave(ctx, from, next, alice))
+		}
+		claimed := deploy(nil).Certified.Record
+		for _, from := range []*record.Record{claimed, must(c.Set(ctx, claimed, []byte("; later"), alice)).Certified.Record} {
+			if again := deploy(from); !again.Earlier || again.Certified.Record.Version != 1 {
+				t.Errorf("after version %d the retry is told version %d", from.Version, again.Certified.Record.Version)
+			}
+		}
+	})
+}
+
 // The roster changes during the call, and a co-owner writes before it ends.
 func TestAReclaimThatIsSavedAndOvertakenIsNotCalledLost(t *testing.T) {
 	simulate(t, func(t *testing.T) {

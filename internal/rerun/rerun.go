@@ -29,9 +29,9 @@ type Request struct {
 	Keys []record.PublicKey
 	// Gives is the owner that a claim, a transfer or a release leaves the name with. It is nil for an edit.
 	Gives *record.Owner
-	// MayTransfer is for a caller that has only a draft, and so cannot know whether its request is an edit or a transfer.
-	// A transfer that has been made looks like an edit the second time. Gives is then nil.
-	MayTransfer bool
+	// IsAnyChange is for a caller that has only a draft, and so cannot know what kind of change an earlier run has made.
+	// A claim or a transfer that has been made looks like an edit the second time. Every record with the ID then counts.
+	IsAnyChange bool
 	// Unmarked reports whether a run that left no ID could have ended at the version r. The version before it is nil
 	// for version 1. Unmarked is nil if every run leaves the ID.
 	Unmarked func(before, r *record.Record) bool
@@ -84,8 +84,10 @@ func (q *Request) Made(before, r *record.Record) bool {
 func (q *Request) fits(before, r *record.Record) bool {
 	if q.ID.IsZero() || r.Request != q.ID {
 		return false
+	} else if q.IsAnyChange {
+		return true
 	} else if q.Gives != nil {
 		return r.Owner.Equal(*q.Gives)
 	}
-	return before.Held() && (q.MayTransfer || r.Owner.Equal(before.Owner))
+	return before.Held() && r.Owner.Equal(before.Owner)
 }

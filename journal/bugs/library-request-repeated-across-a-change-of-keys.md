@@ -8,7 +8,7 @@
 
 **The cause.** [The search](js-request-written-twice.md) guessed from the newest version whether the request was an edit or a transfer, and passed over a record of the other kind.
 
-**The fix.** Any record with the id counts, unless one is a claim and the other is not. The call succeeds if that record has made each change that the draft makes, and otherwise ends with a `LostError`.
+**The fix.** Any record with the id counts. The call succeeds if that record has made each change that the draft makes, and otherwise ends with a `LostError`.
 
 **The cost.** A program cannot give one id to an edit and a transfer of one name.
 

@@ -4,7 +4,7 @@ import { hex } from '../src/codec.js';
 
 /** @typedef {import('../types/index.d.ts').NameRecord} NameRecord */
 /** @typedef {NameRecord['owner']} Owner */
-/** @typedef {{record: NameRecord, holder: Owner | null, isCertain: boolean}} Found `holder` had the name before that record */
+/** @typedef {{record: NameRecord, before: NameRecord | undefined, isCertain: boolean}} Found */
 
 /** @type {(a: Owner, b: Owner) => boolean} */
 export const isSameOwner = (a, b) => a.threshold === b.threshold && a.keys.join() === b.keys.join();
@@ -14,20 +14,21 @@ export const isSameOwner = (a, b) => a.threshold === b.threshold && a.keys.join(
  * Otherwise it returns the record that has the id. Anybody can copy an id, so that is certain to be the request's only if the owner who
  * has authorised it has one of the caller's keys.
  *
- * @param {{id: string, keys: string[], gives: Owner | null}} request `gives` is the owner of a claim, and null for an edit or a transfer
+ * @param {{id: string, keys: string[]}} request
  * @param {NameRecord} newest
  * @param {(later: NameRecord) => Promise<NameRecord[]>} older returns at least one of the versions before a record, newest first
  * @returns {Promise<Found | null>}
  */
-export async function hasRun({ id, keys, gives }, newest, older) {
+export async function hasRun({ id, keys }, newest, older) {
   let [found, page] = [/** @type {Found | null} */ (null), /** @type {NameRecord[]} */ ([])];
   // A record in format 1 has no id, and never follows one in format 2.
   for (let /** @type {NameRecord | undefined} */ record = newest; record?.request; record = page.shift()) {
     if (page.length === 0 && record.version > 1) page = await older(record);
-    const holder = page[0]?.owner.keys.length > 0 ? page[0].owner : null;
-    if (record.request !== id || !(gives ? isSameOwner(record.owner, gives) : holder)) continue;
-    if ((holder ?? record.owner).keys.some((key) => keys.includes(key))) return { record, holder, isCertain: true };
-    found ??= { record, holder, isCertain: false };
+    if (record.request !== id) continue;
+    const before = page.at(0);
+    const signer = before?.owner.keys.length ? before.owner : record.owner;
+    if (signer.keys.some((key) => keys.includes(key))) return { record, before, isCertain: true };
+    found ??= { record, before, isCertain: false };
   }
   return found;
 }
@@ -38,10 +39,13 @@ export async function hasRun({ id, keys, gives }, newest, older) {
  *
  * @type {(from: NameRecord, wanted: {owner: Owner, data: Uint8Array}, earlier: Found) => boolean}
  */
-export function isSameChange(from, { owner, data }, { record, holder }) {
-  const [hasOwner, hasData] = [isSameOwner(record.owner, owner), hex(record.data) === hex(data)];
+export function isSameChange(from, { owner, data }, { record, before }) {
   const [keepsOwner, keepsData] = [isSameOwner(from.owner, owner), hex(from.data) === hex(data)];
-  // A call that changes nothing now may be an edit, or a transfer that has been made.
-  if (keepsOwner && keepsData) return hasData || (hasOwner && holder !== null && !isSameOwner(holder, owner));
-  return (hasOwner || keepsOwner) && (hasData || keepsData);
+  const isNewOwner = !before || !isSameOwner(before.owner, record.owner);
+  const wasTransfer = isNewOwner && Boolean(before?.owner.keys.length);
+  const gave = isNewOwner && isSameOwner(record.owner, owner);
+  // An edit may have written the data that the name had, but a transfer has then only passed that on.
+  const wrote = hex(record.data) === hex(data) && !(wasTransfer && before && hex(before.data) === hex(record.data));
+  // A call that changes nothing now may have been either.
+  return keepsOwner && keepsData ? wrote || (gave && wasTransfer) : (gave || keepsOwner) && (wrote || keepsData);
 }

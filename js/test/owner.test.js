@@ -689,7 +689,7 @@ test('a write whose word is in the history is not made again, whichever of the o
     history.push(await signRecord(ZERO, wanted, history.at(-1) ?? null, [key]));
     return history.at(-1);
   }
-  await write(ours, owner);
+  const claimed = await write(ours, owner, 'claim', '; first');
   const [edit, sale] = [await write(ours, owner, 'edit', '; a'), await write(sold, owner, 'sale')];
   await write(sold, buyer, 'buyer’s');
   const back = await write(ours, buyer);
@@ -700,6 +700,10 @@ test('a write whose word is in the history is not made again, whichever of the o
     assert.deepEqual(outcomes.map(({ record, earlier }) => [record.digest, earlier]), [[edit.digest, true], [sale.digest, true]]);
   }
   for (const request of ['edit', 'buyer’s']) assert.ok((await finish(client.set(back, utf8('; b'), [owner], { request }))) instanceof LostError);
+  // A program may claim a name if it is free, and set it otherwise.
+  assert.equal((await finish(client.set(back, utf8('; first'), [owner], { request: 'claim' }))).record.digest, claimed.digest);
+  // The edit has not given the name to its owner, so it does not pass for a transfer back to that one.
+  assert.ok((await finish(client.transfer({ ...back, owner: me }, ours, [owner], { request: 'edit' }))) instanceof LostError);
   // An edit is known though the name has another owner by now, and a call that changes nothing does not pass for it.
   const handedOn = { ...back, owner: sold, data: utf8('; a') };
   assert.equal((await finish(client.set(handedOn, utf8('; a'), [owner], { request: 'edit' }))).record.digest, edit.digest);

@@ -17,10 +17,7 @@ func (wr *Writer) earlierRun(
 	if next.Request.IsZero() || next.HasNewRequest() {
 		return nil, nil
 	}
-	request := rerun.Request{ID: next.Request, Keys: record.PublicKeys(keys), MayTransfer: from.Held()}
-	if from.Free() {
-		request.Gives = &next.Owner
-	}
+	request := rerun.Request{ID: next.Request, Keys: record.PublicKeys(keys), IsAnyChange: true}
 	older := func(later *record.Record) ([]*record.Record, error) {
 		return wr.reader.Versions(ctx, later.Name, later.Version-1, later.Prev)
 	}
@@ -49,15 +46,23 @@ func (wr *Writer) earlierRun(
 func isSameChange(
 	from *record.Record, next *record.Content, earlier *record.Record, older func(*record.Record) ([]*record.Record, error),
 ) (bool, error) {
+	var before record.Content // It is empty before a first claim.
+	if earlier.Version > 1 {
+		page, err := older(earlier)
+		if err != nil {
+			return false, err
+		}
+		before = page[0].Content
+	}
 	hasOwner, hasData := earlier.Owner.Equal(next.Owner), bytes.Equal(earlier.Data, next.Data)
-	if !next.SameAsked(&from.Content) {
-		hasMemo := bytes.Equal(earlier.Memo, next.Memo) || bytes.Equal(from.Memo, next.Memo)
-		return hasMemo && (hasOwner || from.Owner.Equal(next.Owner)) && (hasData || bytes.Equal(from.Data, next.Data)), nil
+	keepsOwner, keepsData := from.Owner.Equal(next.Owner), bytes.Equal(from.Data, next.Data)
+	hasMemo := bytes.Equal(earlier.Memo, next.Memo) || bytes.Equal(from.Memo, next.Memo)
+	gave := hasOwner && !before.Owner.Equal(earlier.Owner)
+	wasTransfer := !before.Owner.IsNobody() && !before.Owner.Equal(earlier.Owner)
+	// An edit may have written the data that the name had, but a transfer has then only passed that on.
+	wrote := hasData && !(wasTransfer && bytes.Equal(before.Data, earlier.Data))
+	if keepsOwner && keepsData { // The draft changes nothing now, so it may have been either.
+		return hasMemo && (wrote || gave && wasTransfer), nil
 	}
-	if hasData || !hasOwner {
-		return hasData, nil
-	}
-	// The draft changes nothing now, and the data has been another since. So only a transfer can have been the same.
-	before, err := older(earlier)
-	return err == nil && !before[0].Owner.Equal(earlier.Owner), err
+	return hasMemo && (gave || keepsOwner) && (wrote || keepsData), nil
 }
