@@ -31,7 +31,9 @@ type Change struct {
 	Extensions record.Extensions
 	// Memo replaces the name's memo, unless it is nil. Otherwise a Set keeps that, and a Transfer drops it.
 	Memo []byte
-	Keys []record.Signer
+	// Remember may return a memo in place of the one that next would get. It must depend on its arguments alone.
+	Remember func(from *record.Record, next *record.Content) []byte
+	Keys     []record.Signer
 
 	// From is the version that the change must follow, or 0 for the newest. For a claim it is the version of a release.
 	// However many requests have the same From, at most one makes a change, and each learns what became of the next
@@ -135,6 +137,11 @@ func (ch *Change) contentAfter(from *record.Record) (next record.Content, err er
 	}
 	if ch.Memo != nil {
 		next.Memo = ch.Memo
+	}
+	if ch.Remember != nil && ch.Verb != Claim && err == nil {
+		if memo := ch.Remember(from, &next); memo != nil {
+			next.Memo = memo
+		}
 	}
 	if ch.Extensions != nil {
 		next.Extensions = ch.Extensions

@@ -9,3 +9,5 @@
 **The fix.** The manager's key must have signed a version of the shorter name that includes it. Only a history of up to 1,024 versions is read.
 
 **The test.** `TestAStrangerCannotPassForTheNameThatAnotherManages`.
+
+**Its script** now cannot tell, since a claim refuses its pin for a host with no address. With an address added, it passes.

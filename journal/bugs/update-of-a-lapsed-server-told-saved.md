@@ -11,3 +11,5 @@
 **The cost.** An update or a query at `ark updates` also looks up the names of the name servers under .ark.
 
 **The test.** `TestNoEditIsSavedForAServerThatHasLapsed` and `TestAnUpdateIsNotToldSavedForAServerThatHasLapsed`.
+
+**Its script** now cannot tell, since the same claim after a release needs `--from`. With that added, it passes.

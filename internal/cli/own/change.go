@@ -8,6 +8,7 @@ import (
 
 	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/internal/cli/shell"
+	"github.com/ark-registry/ark/internal/gateway/zone"
 	"github.com/ark-registry/ark/internal/owner"
 	"github.com/ark-registry/ark/record"
 )
@@ -52,7 +53,8 @@ func (w *writer) request(ch change, keys []record.Signer) owner.Change {
 	}
 	base, handsOver := w.namedBase(), ch.Verb == transfer || ch.Verb == release
 	request := owner.Change{
-		Verb: ch.Verb, Name: ch.Name, Owner: ch.Owner, Data: ch.Data, Memo: ch.memo, Keys: keys, From: base.Version, FromDigest: base.Digest,
+		Verb: ch.Verb, Name: ch.Name, Owner: ch.Owner, Data: ch.Data, Memo: ch.memo, Remember: zone.KeptDedication,
+		Keys: keys, From: base.Version, FromDigest: base.Digest,
 		Redo: ch.redoable, Resembles: ch.resembles, Recognises: ch.recognises, Confirmed: handsOver && !w.flags.yes,
 		ReplacesData: ch.Verb == claim || ch.replacesAll() || ch.showsData,
 		Approve: func(from *record.Record, next *record.Content) error {

@@ -106,10 +106,22 @@ func (w *writer) foresee(ctx context.Context, from *record.Record, data []byte) 
 	if err != nil {
 		return f, err
 	}
-	managed, err := reader.Managed(ctx, w.client, from)
+	appointment, err := reader.Appointed(ctx, w.client, from)
 	if err != nil {
 		return f, err
+	} else if appointment != nil && !appointment.IsInherited {
+		return foreseeFor(ctx, reader, appointment.Record, from, next)
 	}
+	if f, err = foreseeFor(ctx, reader, nil, from, next); err != nil || appointment == nil {
+		return f, err
+	}
+	inherited, err := foreseeFor(ctx, reader, appointment.Record, from, next)
+	f.Harms = slices.Concat(f.Harms, inherited.Futile, inherited.Harms)
+	return f, err
+}
+
+// foreseeFor judges an edit by what a managed name serves, or by what the edited name does if that is nil.
+func foreseeFor(ctx context.Context, reader *zone.Reader, managed, from, next *record.Record) (f forecast, err error) {
 	var before, after *zone.Served
 	if managed != nil {
 		if before, err = reader.ServeWith(ctx, managed, &zone.Inclusion{Record: from, InForce: true}); err == nil {
@@ -123,7 +135,7 @@ func (w *writer) foresee(ctx context.Context, from *record.Record, data []byte) 
 	}
 	f.Effect = zone.Compare(before, after, managed != nil)
 	if managed != nil {
-		f.Futile = append(f.Futile, unreadableFor(managed.Name, from, data)...)
+		f.Futile = append(f.Futile, unreadableFor(managed.Name, from, next.Data)...)
 	}
 	// A name's own manager has the records that the name had, so to dismiss it takes the site down.
 	manager, successor := before.Inclusion.Manager(), after.Inclusion.Manager()

@@ -220,7 +220,7 @@ func keysBesides(keys, others []record.PublicKey) []record.PublicKey {
 func (w *writer) warnOfManaged(ch change, from *record.Record) {
 	ctx, cancel := context.WithTimeout(w.ctx, min(w.Timeout, warningPatience))
 	defer cancel()
-	switch managed, _ := w.quietReader(w.client).Managed(ctx, w.client, from); { // A name that cannot be read just gets no warning.
+	switch managed, _ := w.quietReader(w.client).Appointed(ctx, w.client, from); { // A name that cannot be read just gets no warning.
 	case managed == nil:
 	case ch.Verb == release:
 		w.Notef("warning: %s holds the records of %s, which will stop being served", from.Name, managed.Name)

@@ -24,9 +24,9 @@ import (
 // has failed anywhere is finished by the next.
 type protection struct {
 	*App
-	keyFiles, spares []string
-	manager          string // the name that takes everyday edits, or "" for none
-	noManager, yes   bool
+	keyFiles, spares     []string
+	manager              string // the name that takes everyday edits, or "" for none
+	noManager, move, yes bool
 
 	name    string
 	key     record.Signer
@@ -64,9 +64,13 @@ This shows its steps, and asks. If it is interrupted, run it again.`,
 	// two keys, which tempts owners to keep them together. Give it for a name that seldom changes. See
 	// journal/protecting-a-name.md.
 	cmd.Flags().BoolVar(&p.noManager, "no-manager", false, "appoint no manager, so that every edit needs two keys")
+	// --move takes the records from any name that includes this one. It is off by default because that may be a customer,
+	// whose site would go dark. Give it if the includer is a stranger. See journal/bugs/stranger-keeps-protect-from-moving.md.
+	cmd.Flags().BoolVar(&p.move, "move", false, "move the records to the manager even if another name includes this one")
 	// --yes is for scripts. It is off by default because one key cannot undo the transfer.
 	cmd.Flags().BoolVarP(&p.yes, "yes", "y", false, "do not ask")
 	cmd.MarkFlagsMutuallyExclusive("manager", "no-manager")
+	cmd.MarkFlagsMutuallyExclusive("move", "no-manager")
 	return cmd
 }
 
@@ -131,13 +135,13 @@ func (p *protection) plan(ctx context.Context) error {
 		return err
 	}
 	planManager := func(ctx context.Context, c *client.Client) error { return p.planManager(ctx, c, p.current) }
-	if err := p.Briefly(ctx, planManager); err != nil || len(p.moved) == 0 || p.dismissed != "" {
+	if err := p.Briefly(ctx, planManager); err != nil || len(p.moved) == 0 || p.dismissed != "" || p.move {
 		return err
 	}
 	// A name that includes this one is served only this one's own records, so it would lose those that move.
-	err = p.Connected(ctx, func(ctx context.Context, c *client.Client) (err error) {
-		p.includer, p.knowsIncluders, err = p.findIncluder(ctx, c, p.current)
-		return err
+	err = p.Connected(ctx, func(ctx context.Context, c *client.Client) error {
+		p.includer, p.knowsIncluders = findIncluder(ctx, c, p.current)
+		return ctx.Err()
 	})
 	if err != nil || p.includer == "" {
 		return err
@@ -207,9 +211,9 @@ func (p *protection) confirm() error {
 		shell.PrintField(p.Stderr, "move", "these records to "+p.manager+"\n"+string(compose.Relative(p.name, p.moved)))
 	}
 	if p.includer != "" {
-		shell.PrintField(p.Stderr, "keep", "the records in "+p.name+", since "+p.includer+" includes it")
-	} else if len(p.moved) > 0 && p.dismissed == "" && !p.knowsIncluders {
-		p.Notef("warning: the ledger is too large to search. If any name has %s as its manager, it would lose those records: give --no-manager instead.", p.name)
+		shell.PrintField(p.Stderr, "keep", "the records in "+p.name+", since "+p.includer+" includes it. If that is no customer of yours, give --move.")
+	} else if len(p.moved) > 0 && p.dismissed == "" && !p.knowsIncluders && !p.move {
+		p.Notef("warning: the ledger could not be searched to its end. If any name has %s as its manager, it would lose those records: give --no-manager instead.", p.name)
 	}
 	if p.dismissed != "" {
 		shell.PrintField(p.Stderr, "dismiss", p.dismissed+". Only the records that are moved will still be served, so check those.")

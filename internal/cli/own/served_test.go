@@ -1,12 +1,15 @@
 package own
 
 import (
+	"context"
 	"fmt"
+	"net"
 	"os"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/ark-registry/ark/client"
 	"github.com/ark-registry/ark/internal/cli/clitest"
 	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/internal/cli/keyfile"
@@ -14,7 +17,9 @@ import (
 	"github.com/ark-registry/ark/internal/gateway/zone"
 	"github.com/ark-registry/ark/internal/gateway/zone/rrtext"
 	"github.com/ark-registry/ark/internal/knownbug"
+	"github.com/ark-registry/ark/internal/lab/inproc"
 	"github.com/ark-registry/ark/record"
+	"github.com/ark-registry/ark/roster"
 )
 
 // A visitor sees what shop.ark serves.
@@ -288,4 +293,69 @@ func TestProtectingAManagerInALargeRegistryLeavesItsCustomersTheirRecords(t *tes
 	knownbug.Expect(t, "protect-misses-a-customer", "shop.ark serves []")
 	includersPatience = 0 // The test has a process to itself.
 	protectAManager(t)
+}
+
+func TestAStrangerGainsNothingByClaimingTheNameThatAManagerOnceHad(t *testing.T) {
+	u, _ := newShop(t)
+	own, next, theirs := dnstest.NewIdentity(t, "a.ark", nil), dnstest.NewIdentity(t, "a.ark", nil), dnstest.NewIdentity(t, "a.ark", nil)
+	u.Want(exit.OK, protectShop(u, "--manager", "studio")...)
+	u.Want(exit.OK, "release", "shop", "--yes", "--key", u.File("office.key"), "--key", u.File("safe.key"))
+	u.Want(exit.OK, "set", "studio", "@ A 192.0.2.1", "www CNAME @", "_443._tcp TLSA "+own.Pin)
+	c, stranger := u.Cluster.Client(), record.GenerateKey()
+	shop := clitest.Must(c.Claim(t.Context(), "shop", record.Sole(stranger.Public()), []byte("$INCLUDE studio.ark 1\n_443._tcp TLSA "+theirs.Pin), stranger))
+	if said := u.Want(exit.OK, "pin", "studio", next.CertPath, "--next", "--host", "www"); strings.Contains(said, theirs.Pin) {
+		t.Errorf("the stranger's key is published:\n%s", said)
+	}
+	clitest.Must(c.Set(t.Context(), shop.Certified.Record, []byte("$INCLUDE studio.ark 1\n@ NS ns.example."), stranger))
+	u.Want(exit.OK, "add", "studio", "mail A 192.0.2.2")
+}
+
+func TestAManagerIsKnownForOneAfterItsCommentAndItsKeyHaveGone(t *testing.T) {
+	u, _ := newShop(t, "login A 192.0.2.5")
+	u.Want(exit.OK, "claim", "edits", "; records of shop.ark")
+	u.Want(exit.OK, "appoint", "shop", "edits")
+	u.Want(exit.OK, "set", "edits", "@ A 192.0.2.2")
+	wantSaid(t, u.Want(exit.Usage, "add", "edits", "login A 192.0.2.6", "--yes"), "itself win")
+
+	u.Want(exit.OK, "keygen", u.File("new.key"))
+	u.Want(exit.OK, "transfer", "edits", "--to", u.File("new.pub"), "--yes")
+	wantSaid(t, u.Want(exit.Usage, "dismiss", "shop"), "would no longer be served")
+	wantSaid(t, u.Want(exit.Usage, "add", "edits", "login A 192.0.2.6", "--key", u.File("new.key")), "itself win", "--yes")
+	u.Want(exit.OK, "add", "edits", "login A 192.0.2.6", "--key", u.File("new.key"), "--yes")
+}
+
+func TestAShardThatIsDownOnlyLeavesTheSearchForIncludersUnfinished(t *testing.T) {
+	t.Parallel()
+	const customer = "example.ark" // in shard 0
+	cluster, key := inproc.Start(t, inproc.Options{Shards: 2}), record.GenerateKey()
+	c := cluster.Client()
+	plan := clitest.Must(c.Claim(t.Context(), "plan", record.Sole(key.Public()), nil, key)).Certified.Record
+	clitest.Must(c.Claim(t.Context(), customer, record.Sole(key.Public()), []byte("$INCLUDE plan.ark 1"), key))
+	cutOff := cluster.ClientWith(client.Config{Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+		if slices.ContainsFunc(cluster.Genesis.Roster.Operators, func(o roster.Operator) bool { return o.Addrs[1] == addr }) {
+			return nil, net.ErrClosed
+		}
+		return cluster.Dial(ctx, addr)
+	}})
+	if includer, isWhole := findIncluder(t.Context(), cutOff, plan); includer != customer || isWhole {
+		t.Errorf("the search finds %q, and is whole: %t", includer, isWhole)
+	}
+}
+
+// protectBesideAStranger protects shop.ark, which a stranger's name includes, and makes an everyday edit.
+func protectBesideAStranger(t *testing.T, flags ...string) {
+	u, _ := newShop(t, "@ A 192.0.2.1")
+	stranger := record.GenerateKey()
+	clitest.Must(u.Cluster.Client().Claim(t.Context(), "other", record.Sole(stranger.Public()), []byte("$INCLUDE shop.ark 1"), stranger))
+	u.Want(exit.OK, protectShop(u, flags...)...)
+	u.Want(exit.OK, "set", "shop-records", "@ A 192.0.2.2")
+}
+
+func TestAnOwnerCanMoveTheRecordsThatAStrangerIncludes(t *testing.T) {
+	protectBesideAStranger(t, "--move")
+}
+
+func TestAStrangerDoesNotKeepProtectionFromMovingTheRecords(t *testing.T) {
+	knownbug.Expect(t, "stranger-keeps-protect-from-moving", "itself win")
+	protectBesideAStranger(t)
 }

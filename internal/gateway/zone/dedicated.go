@@ -32,6 +32,22 @@ func WithDedication(other []byte, name string) ([]byte, error) {
 	return memo.With(other, dedicationMember, name)
 }
 
+// KeptDedication returns the memo for the version after from, if that would otherwise no longer say whose manager it is:
+// a transfer drops the memo, and new data may lack the comment. Otherwise it returns nil.
+func KeptDedication(from *record.Record, next *record.Content) []byte {
+	name, isSaid := dedicatedTo(from)
+	if !isSaid || from.Format == record.Format1 {
+		return nil
+	} else if _, isStillSaid := dedicatedTo(&record.Record{Content: *next}); isStillSaid {
+		return nil
+	}
+	kept, err := WithDedication(next.Memo, name)
+	if err != nil || len(kept)+len(next.Data) > record.MaxData {
+		return nil
+	}
+	return kept
+}
+
 // dedicatedTo returns the name that a record seems to manage, or "". Its spelling is not its owner's word for that.
 func dedicatedTo(r *record.Record) (name string, isSaid bool) {
 	shown, _ := idna.Punycode.ToUnicode(r.Name) // A name that cannot be decoded is returned as it is.
@@ -64,40 +80,44 @@ type Chronicler interface {
 // maxVersionsRead bounds the history that a stranger can have a manager read.
 const maxVersionsRead = 1024
 
-// hasAppointed reports whether a key of the manager's has signed a version of a name that has included the manager
-// ever since. To be listed among its owner's keys is not enough: a stranger could claim the name, list any public key,
-// and then have the manager's edits refused, or the stranger's pins taken for those in use.
-func hasAppointed(ctx context.Context, c Chronicler, manager, to *record.Record) (bool, error) {
+// appointers returns the keys that have signed a version of a name which has included a manager ever since.
+func appointers(ctx context.Context, c Chronicler, manager string, to *record.Record) (keys []record.PublicKey, _ error) {
 	if to.Version > maxVersionsRead {
-		return false, nil
+		return nil, nil
 	}
 	history, err := c.History(ctx, to.Name)
 	if err != nil {
-		return false, fmt.Errorf("the history of %s, which includes %s, cannot be read: %w", to.Name, manager.Name, err)
+		return nil, fmt.Errorf("the history of %s, which includes %s, cannot be read: %w", to.Name, manager, err)
 	}
 	for i, version := range slices.Backward(history) {
-		if line, _ := IncludeIn(version); line.Name != manager.Name {
+		if line, _ := IncludeIn(version); line.Name != manager {
 			break
 		}
 		var prev *record.Record
 		if i > 0 {
 			prev = history[i-1]
 		}
-		keys := version.Signer(prev).Keys
-		isManagers := func(s record.OwnerSignature) bool {
-			return s.Key < len(keys) && slices.Contains(manager.Owner.Keys, keys[s.Key])
-		}
-		if slices.ContainsFunc(version.Shares, isManagers) {
-			return true, nil
+		signers := version.Signer(prev).Keys
+		for _, share := range version.Shares {
+			keys = append(keys, signers[share.Key]) // History has verified it.
 		}
 	}
-	return false, nil
+	return keys, nil
 }
 
-// Managed returns the newest record of the name to which a record is dedicated, if that name includes it. Otherwise it
-// returns nil.
-func (r *Reader) Managed(ctx context.Context, c Chronicler, manager *record.Record) (*record.Record, error) {
-	name, isSaid := dedicatedTo(manager)
+// An Appointment is a name that includes the manager which is dedicated to it.
+type Appointment struct {
+	*record.Record // the name's newest
+	// IsInherited says that only an earlier owner of the manager has agreed to it. The present one may have bought the
+	// manager, so the name may then give grounds for a question, but not for a refusal, and may supply no key.
+	IsInherited bool
+}
+
+// Appointed returns the name to which a record is dedicated, or nil unless that name includes it and an owner of the
+// record has signed for that. Nothing less is consent. A stranger can claim the name once it is free, whatever the
+// manager still says, and can list any public key among its owner's.
+func (r *Reader) Appointed(ctx context.Context, c Chronicler, manager *record.Record) (*Appointment, error) {
+	name, _ := dedicatedTo(manager)
 	if name == "" {
 		return nil, nil
 	}
@@ -106,18 +126,37 @@ func (r *Reader) Managed(ctx context.Context, c Chronicler, manager *record.Reco
 		return nil, fmt.Errorf("%s, which may include %s, cannot be read: %w", name, manager.Name, err)
 	}
 	include, _ := IncludeIn(found.Record)
-	if include.Name != manager.Name || !SeemsDedicated(manager, found.Record) {
+	if include.Name != manager.Name {
 		return nil, nil
-	}
-	if !isSaid {
-		if isMeant, err := hasAppointed(ctx, c, manager, found.Record); !isMeant {
-			return nil, err
-		}
-	}
-	if inForce, err := r.InForce(ctx, include, manager); !inForce {
+	} else if inForce, err := r.InForce(ctx, include, manager); !inForce {
 		return nil, err
 	}
-	return found.Record, nil
+	signers, err := appointers(ctx, c, manager.Name, found.Record)
+	hasSigned := func(version *record.Record) bool {
+		isSigner := func(key record.PublicKey) bool { return slices.Contains(signers, key) }
+		return version.Version >= include.Since && slices.ContainsFunc(version.Owner.Keys, isSigner)
+	}
+	if hasSigned(manager) {
+		return &Appointment{Record: found.Record}, nil
+	} else if err != nil || manager.Version == include.Since || manager.Version > maxVersionsRead {
+		return nil, err
+	}
+	history, err := c.History(ctx, manager.Name)
+	if err != nil {
+		return nil, fmt.Errorf("the history of %s cannot be read: %w", manager.Name, err)
+	} else if !slices.ContainsFunc(history, hasSigned) {
+		return nil, nil
+	}
+	return &Appointment{found.Record, true}, nil
+}
+
+// Managed is Appointed for an appointment to which the record's present owner has agreed.
+func (r *Reader) Managed(ctx context.Context, c Chronicler, manager *record.Record) (*record.Record, error) {
+	appointment, err := r.Appointed(ctx, c, manager)
+	if appointment == nil || appointment.IsInherited {
+		return nil, err
+	}
+	return appointment.Record, nil
 }
 
 // ServeManaged is Serve for the name that a record manages, or else for the record's own.
