@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"time"
 
 	"github.com/ark-registry/ark/client/internal/read"
 )
@@ -38,4 +39,10 @@ func (c *Client) HoldLocks() (release func()) {
 		releaseWrites()
 		releaseReads()
 	}
+}
+
+// AwaitCheckpointAhead is AwaitCheckpoint for the first shard, on a machine whose clock is fast.
+func (c *Client) AwaitCheckpointAhead(ctx context.Context, by time.Duration) error {
+	_, err := c.reader.AwaitCheckpointBy(ctx, 0, func() time.Time { return time.Now().Add(by) })
+	return err
 }

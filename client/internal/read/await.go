@@ -22,13 +22,18 @@ const (
 // still. A later number alone does not show that the log has moved, since a mirror could bring out old checkpoints one
 // by one. So the checkpoint's time must be later than the call too.
 func (rd *Reader) AwaitCheckpoint(ctx context.Context, shard int) (*cert.CertifiedCheckpoint, error) {
-	began := time.Now()
+	return rd.AwaitCheckpointBy(ctx, shard, time.Now)
+}
+
+// AwaitCheckpointBy is AwaitCheckpoint by a given clock, which a test may set wrong.
+func (rd *Reader) AwaitCheckpointBy(ctx context.Context, shard int, now func() time.Time) (*cert.CertifiedCheckpoint, error) {
+	began := now()
 	k, err := rd.NewestCheckpoint(ctx, shard)
 	if err != nil {
 		return nil, err
 	}
 	wanted := k.Number + 1
-	if timeOf(k).After(time.Now()) {
+	if timeOf(k).After(now()) {
 		wanted = k.Number + slowClockCheckpoints
 	}
 	for k.Number < wanted || !timeOf(k).After(began) {
@@ -39,7 +44,7 @@ func (rd *Reader) AwaitCheckpoint(ctx context.Context, shard int) (*cert.Certifi
 		if err != nil {
 			return nil, &fault.RefusedError{Reason: fmt.Errorf(
 				"%w: the newest checkpoint of shard %d is %v old by this machine's clock, and may lack a saved write: %w",
-				fault.ErrUnavailable, shard, time.Since(timeOf(k)).Round(time.Second), err)}
+				fault.ErrUnavailable, shard, now().Sub(timeOf(k)).Round(time.Second), err)}
 		}
 		k = newer
 	}
