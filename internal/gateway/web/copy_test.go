@@ -88,7 +88,9 @@ func TestThePageCopiesRecordsSoThatGatewaysServeTheSame(t *testing.T) {
 		if strings.Contains(own, lapsed) {
 			stillLapsed = []string{lapsed}
 		}
-		if made[3] == nil || !strings.Contains(included, "$ORIGIN") { // The page may leave out the records that follow one, if it says so.
+		if !strings.Contains(included, "$ORIGIN") {
+			compare("a dismissal", served(own, included, lapsed), served(*made[0], "", stillLapsed...), *made[0])
+		} else if made[3] == nil { // The page may leave out the records that follow one, if it says so.
 			compare("a dismissal", visits(own, included, lapsed), visits(*made[0], "", stillLapsed...), *made[0])
 			compare("a dismissal", served(own, included, lapsed), slices.DeleteFunc(served(*made[0], "", stillLapsed...), func(line string) bool {
 				isGuard := strings.HasSuffix(line, `""`) || strings.HasSuffix(line, "255 0 0 00")
