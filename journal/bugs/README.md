@@ -23,10 +23,13 @@ These are in the order of their names.
 | [cache-denies-a-name-that-always-existed](cache-denies-a-name-that-always-existed.md) | The DNS gateway's cache denied a host that was always served |
 | [challenge-passes-an-old-proof](challenge-passes-an-old-proof.md) | An old dated proof passed as the answer to a challenge |
 | [changed-editor-told-saved](changed-editor-told-saved.md) | `ark edit --job` said "Saved" for an editor script that had been rewritten |
+| [claim-or-set-writes-twice](claim-or-set-writes-twice.md) | A program that claims a name or else sets it wrote twice with one id |
 | [copied-key-lists-no-names](copied-key-lists-no-names.md) | A key that was copied without its .pub file listed no names |
 | [crash-leaves-versions-undated](crash-leaves-versions-undated.md) | After a crash of all operators, the last versions had no date |
 | [csv-statement-hides-its-age](csv-statement-hides-its-age.md) | A statement's rows claimed a whole month, and had only a part of it |
 | [dead-first-resolver-cuts-all-links](dead-first-resolver-cuts-all-links.md) | A dead first resolver cut a machine off from the registry |
+| [dead-shard-stops-protect](dead-shard-stops-protect.md) | A shard that was down stopped the protection of a name in another |
+| [dedication-still-gets-lost](dedication-still-gets-lost.md) | A manager still forgot whose it was |
 | [draft-before-the-amendment](draft-before-the-amendment.md) | A drafted claim of a released name was refused until the roster is amended |
 | [draw-for-a-released-name-leaves-no-proof](draw-for-a-released-name-leaves-no-proof.md) | The losers of a draw for a released name were shown no lot |
 | [draw-winners-never-told](draw-winners-never-told.md) | A client with many large claims in one draw was told of few |
@@ -40,6 +43,7 @@ These are in the order of their names.
 | [epp-transfer-ends-a-managers-delegation](epp-transfer-ends-a-managers-delegation.md) | An EPP transfer ended a delegation into the manager's name |
 | [export-mixes-shards-of-different-ages](export-mixes-shards-of-different-ages.md) | An export left out a name whose manager's shard had been read earlier |
 | [extra-pages-crash-a-prover](extra-pages-crash-a-prover.md) | A mirror crashed a prover with more true pages than it had asked for |
+| [forged-grant-hides-a-wipe](forged-grant-hides-a-wipe.md) | A forged grant made a wiped disk pass for an intact one |
 | [forgotten-claim-taken-for-new](forgotten-claim-taken-for-new.md) | A Go client that had forgotten an unsettled claim took its retry for a new claim |
 | [full-draw-exhausts-memory](full-draw-exhausts-memory.md) | A full draw had every operator killed for lack of memory, again at each start |
 | [gateway-guesses-a-released-name](gateway-guesses-a-released-name.md) | A gateway or a seat could guess the released name in a sealed claim |
@@ -75,6 +79,7 @@ These are in the order of their names.
 | [lost-segment-hangs-a-start](lost-segment-hangs-a-start.md) | One lost file of pages made a start take hours |
 | [manager-pins-an-owners-host](manager-pins-an-owners-host.md) | A manager chose the key of an owner's host |
 | [memory-drift](memory-drift.md) | Memory grew by 140 bytes a name, where the guide planned on 20 |
+| [mended-twice-loses-the-other-watch](mended-twice-loses-the-other-watch.md) | A second edit of one watch discarded the reports that waited in another |
 | [move-out-fails-on-a-full-disk](move-out-fails-on-a-full-disk.md) | An operator could not be moved off a full disk |
 | [next-write-takes-a-lost-version](next-write-takes-a-lost-version.md) | The next write took the version of one that a rescue had lost |
 | [old-certificates-fill-the-halt](old-certificates-fill-the-halt.md) | Owners' old certificates filled a halted operator, which then dropped the one that mattered |
@@ -115,6 +120,7 @@ These are in the order of their names.
 | [restored-operator-vouches-for-an-old-zone](restored-operator-vouches-for-an-old-zone.md) | An operator with an old disk completed the quorum for an old zone |
 | [retry-says-nothing-changed](retry-says-nothing-changed.md) | The retry of a saved request said that nothing had changed |
 | [revert-erases-an-unseen-change](revert-erases-an-unseen-change.md) | `ark revert` erased a change that its home had never seen |
+| [rushes-got-room](rushes-got-room.md) | With lanes of 4,000,000 bytes a second, a landrush is slow beside a distant operator or after a pause |
 | [sale-gives-a-wildcards-host-to-the-manager](sale-gives-a-wildcards-host-to-the-manager.md) | A sale gave the manager a key through the owner's wildcard alias |
 | [second-mended-watch-loses-its-reports](second-mended-watch-loses-its-reports.md) | Of two watches that were mended in turn, the second lost its waiting reports |
 | [servers-looked-up-in-turn](servers-looked-up-in-turn.md) | The names of a delegation's servers were looked up one after another |
@@ -123,6 +129,7 @@ These are in the order of their names.
 | [slow-archive-stops-checkpoints](slow-archive-stops-checkpoints.md) | A slow rename in the archive stopped an operator's checkpoints |
 | [stale-lookup-denies-a-saved-name](stale-lookup-denies-a-saved-name.md) | A stale lookup called a saved name unclaimed |
 | [stale-lookup-refused-between-keys](stale-lookup-refused-between-keys.md) | A stale lookup was refused just after a change of key |
+| [stale-memo-gives-a-stranger-a-key](stale-memo-gives-a-stranger-a-key.md) | A manager's old memo gave a stranger a key |
 | [stranger-passes-for-the-managed-name](stranger-passes-for-the-managed-name.md) | A stranger had a name's edits judged as another's |
 | [stray-copy-costs-the-log](stray-copy-costs-the-log.md) | A copy beside the write-ahead log made an operator lose its memory |
 | [stray-copy-is-deleted](stray-copy-is-deleted.md) | A server deleted an administrator's file whose name began like one of its own |
@@ -132,6 +139,7 @@ These are in the order of their names.
 | [update-of-a-lapsed-server-told-saved](update-of-a-lapsed-server-told-saved.md) | A new line for a lapsed name server was called saved |
 | [watch-loses-its-place](watch-loses-its-place.md) | To mend a watch's command discarded the alerts that were waiting |
 | [watch-misses-a-servers-manager](watch-misses-a-servers-manager.md) | A watch missed the manager of a name server's name |
+| [write-given-up-in-a-change-of-roster](write-given-up-in-a-change-of-roster.md) | A write was given up while the roster changed |
 | [writes-end-the-porter](writes-end-the-porter.md) | Copies of a claim could end the connections of all of a porter's clients |
 | [zone-keeps-no-memory](zone-keeps-no-memory.md) | An export did not notice a second history |
 
