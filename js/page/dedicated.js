@@ -135,7 +135,7 @@ export async function roleOf(registry, record) {
   const read = await Promise.all(names.map((name) => readIncluder(registry, name, record)));
   const all = read.flatMap((other) => (other.record && other.includes ? [other.record] : []));
   const likely = all.find((other) => seemsDedicated(record, other));
-  const managed = likely && (seeming?.isSaid || (await hasAppointed(registry, record, likely))) ? likely : null;
+  const managed = likely && (await hasAppointed(registry, record, likely)) ? likely : null;
   const includers = all.filter((other) => other === managed || includersSeen(record.name).includes(other.name));
   if (managed) return { domain: managed.name, managed, includers, doubts: await doubtsOf(registry, managed) };
   const isDismissed = seeming && read[0].record && !read[0].includes && seemsDedicated(record, read[0].record);

@@ -215,3 +215,14 @@ func TestAStrangerCannotMakeANameTheirManager(t *testing.T) {
 	o.agree("#review-protection", "Drop your changes")
 	o.expect("#review[open]", "Claim vinyl-records-records.ark")
 }
+
+// The comment is left from a time when the name was a manager. Whoever has claimed the name in it since has signed with no key of this one's.
+func TestAnOldCommentDoesNotMakeANameAStrangersManager(t *testing.T) {
+	o, stranger := newSiteOwner(t, openBrowser(t)), record.GenerateKey()
+	o.claimElsewhere("studio", "; records of shop.ark\n"+siteText)
+	data := []byte("$INCLUDE studio.ark 1\n@ NS ns.example.net.\n")
+	saved(t)(o.other.Claim(t.Context(), "shop", record.Sole(stranger.Public()), data, stranger))
+	o.choose("studio", "Yours")
+	o.addRecord("blog", "A", "192.0.2.5")
+	o.says(o.review("#review-edit"), "^Change studio.ark.*Sign and save")
+}
