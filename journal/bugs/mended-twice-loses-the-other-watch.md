@@ -8,8 +8,8 @@
 
 **The cause.** [Each edit replaced one place](second-mended-watch-loses-its-reports.md), and had to guess which.
 
-**The fix.** A place notes whether events are waiting in it. If so it counts for 30 days after its watch has stopped, whatever heirs it has.
+**The fix.** A place counts for 30 days after its watch has stopped, whatever heirs it has. At first only one with undelivered events did, and a second tester showed that this lost a theft which came while both watches were stopped.
 
-**The cost.** For those 30 days, every edit repeats the reports since that place, and reads the feed again from there. The guess remains for a theft that comes while both watches are stopped.
+**The cost.** For those 30 days, every edit repeats the reports since that place, and reads the feed again from there. The guess remains for a watch that has been stopped for longer.
 
-**The test.** `TestAWatchWhoseCommandLineIsEditedDeliversWhatWasWaiting` and `TestAnEditRepeatsNothingThatWasDeliveredOrHasWaitedTooLong` in internal/cli/read.
+**The test.** `TestAWatchWhoseCommandLineIsEditedDeliversWhatWasWaiting`, `TestATheftWhileTwoWatchesAreStoppedReachesBothHoweverOftenOneIsEdited` and `TestAnEditRepeatsNothingFromAWatchThatStoppedLongAgo` in internal/cli/read.

@@ -109,14 +109,14 @@ func (w *writer) foresee(ctx context.Context, from *record.Record, data []byte) 
 	appointment, err := reader.Appointed(ctx, w.client, from)
 	if err != nil {
 		return f, err
-	} else if appointment != nil && !appointment.IsInherited {
+	} else if appointment != nil && !appointment.IsUnconfirmed {
 		return foreseeFor(ctx, reader, appointment.Record, from, next)
 	}
 	if f, err = foreseeFor(ctx, reader, nil, from, next); err != nil || appointment == nil {
 		return f, err
 	}
-	inherited, err := foreseeFor(ctx, reader, appointment.Record, from, next)
-	f.Harms = slices.Concat(f.Harms, inherited.Futile, inherited.Harms)
+	theirs, err := foreseeFor(ctx, reader, appointment.Record, from, next)
+	f.Harms = slices.Concat(f.Harms, theirs.Futile, theirs.Harms)
 	return f, err
 }
 

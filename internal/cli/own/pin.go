@@ -89,6 +89,9 @@ func (f *pinning) revise(ctx context.Context, from *record.Record, pins []string
 					return err
 				}
 				wanted = append(inUse, pins...)
+				if err := f.checkUnconfirmed(ctx, reader, c, from, typed, wanted); err != nil {
+					return err
+				}
 			}
 			at := zone.Relative(zone.PinHost(host, f.port), served.Name+".")
 			if data, err = f.pinHost(from.Name, data, at, wanted); err != nil {
@@ -155,6 +158,29 @@ func (f *pinning) pinsInUse(ctx context.Context, reader *zone.Reader, served *zo
 		values = append(values, pinValue(pin))
 	}
 	return values, nil
+}
+
+// checkUnconfirmed fails if --next would drop a key that a host has under a name which is not known to be this manager's.
+// That key cannot be kept unasked, since the name may be a stranger's.
+func (f *pinning) checkUnconfirmed(ctx context.Context, reader *zone.Reader, c *client.Client, from *record.Record, typed string, wanted []string) error {
+	appointment, err := reader.Appointed(ctx, c, from)
+	if err != nil {
+		return errUnread(err)
+	} else if appointment == nil || !appointment.IsUnconfirmed {
+		return nil
+	}
+	served, err := reader.ServeWith(ctx, appointment.Record, &zone.Inclusion{Record: from, InForce: true})
+	if err != nil {
+		return errUnread(err)
+	}
+	own, _ := hostUnder(from.Name, typed) // The caller has checked it.
+	host := strings.TrimSuffix(own, from.Name+".") + served.Name + "."
+	inUse, err := f.pinsInUse(ctx, reader, served, host)
+	if err == nil && slices.ContainsFunc(inUse, func(pin string) bool { return !slices.Contains(wanted, pin) }) {
+		return fmt.Errorf("%s includes %s, and %s has a key that --next cannot keep, since no key of %[2]s has signed for that name. "+
+			"Give both certificates, without --next", served.Name, from.Name, host)
+	}
+	return err
 }
 
 func pinValue(pin dns.RR) string { return strings.ToLower(rrtext.ValueOf(pin)) }

@@ -303,11 +303,26 @@ func TestAStrangerGainsNothingByClaimingTheNameThatAManagerOnceHad(t *testing.T)
 	u.Want(exit.OK, "set", "studio", "@ A 192.0.2.1", "www CNAME @", "_443._tcp TLSA "+own.Pin)
 	c, stranger := u.Cluster.Client(), record.GenerateKey()
 	shop := clitest.Must(c.Claim(t.Context(), "shop", record.Sole(stranger.Public()), []byte("$INCLUDE studio.ark 1\n_443._tcp TLSA "+theirs.Pin), stranger))
-	if said := u.Want(exit.OK, "pin", "studio", next.CertPath, "--next", "--host", "www"); strings.Contains(said, theirs.Pin) {
+	wantSaid(t, u.Want(exit.Usage, "pin", "studio", next.CertPath, "--next", "--host", "www"), "without --next")
+	if said := u.Want(exit.OK, "pin", "studio", own.CertPath, next.CertPath, "--host", "www", "--yes"); strings.Contains(said, theirs.Pin) {
 		t.Errorf("the stranger's key is published:\n%s", said)
 	}
 	clitest.Must(c.Set(t.Context(), shop.Certified.Record, []byte("$INCLUDE studio.ark 1\n@ NS ns.example."), stranger))
-	u.Want(exit.OK, "add", "studio", "mail A 192.0.2.2")
+	u.Want(exit.OK, "add", "studio", "mail A 192.0.2.2", "--yes")
+}
+
+func TestAManagerWhoseKeyHasNotSignedForItsNameDoesThatNameNoHarmUnasked(t *testing.T) {
+	now, next := dnstest.NewIdentity(t, "a.ark", nil), dnstest.NewIdentity(t, "a.ark", nil)
+	u := clitest.NewUser(t)
+	u.Want(exit.OK, "claim", "shop", "@ A 192.0.2.1", "login A 192.0.2.5", "_443._tcp TLSA "+now.Pin)
+	other := u.Elsewhere()
+	other.Want(exit.OK, "keygen", other.File("other.key"))
+	key := "--key=" + other.File("other.key")
+	other.Want(exit.OK, "claim", "edits", "; records of shop.ark", "www CNAME @", key)
+	u.Want(exit.OK, "appoint", "shop", "edits", "--yes")
+	wantSaid(t, other.Want(exit.Usage, "pin", "edits", next.CertPath, "--next", "--host", "www", key), "www.shop.ark", "without --next")
+	wantSaid(t, other.Want(exit.Usage, "add", "edits", "login A 192.0.2.6", key), "itself win", "--yes")
+	other.Want(exit.OK, "pin", "edits", now.CertPath, next.CertPath, "--host", "www", "--yes", key)
 }
 
 func TestAManagerIsKnownForOneAfterItsCommentAndItsKeyHaveGone(t *testing.T) {

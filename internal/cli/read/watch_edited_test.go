@@ -41,18 +41,18 @@ func TestAWatchWhoseCommandLineIsEditedDeliversWhatWasWaiting(t *testing.T) {
 	}
 }
 
-func TestAnEditRepeatsNothingThatWasDeliveredOrHasWaitedTooLong(t *testing.T) {
-	for first, age := range map[string]time.Duration{"true": 0, "false": waitingKept} {
+func TestAnEditRepeatsNothingFromAWatchThatStoppedLongAgo(t *testing.T) {
+	for _, first := range []string{"true", "false"} {
 		t.Run(first, func(t *testing.T) {
 			u := clitest.NewUser(t)
 			u.Want(exit.OK, "claim", "shop")
 			watchUntil(u, "watching", "shop", "--like", "paypal", "--exec", first)
 			u.SetElsewhere("; changed\n")
 			u.Elsewhere().Want(exit.OK, "claim", "paypa1")
-			if age > 0 {
+			if first == "false" {
 				watchUntil(u, "the command of --exec failed", "shop", "--like", "paypal", "--exec", first)
-				clitest.Must(0, os.Chtimes(clitest.Must(filepath.Glob(u.File("*/watch-*")))[0], time.Time{}, time.Now().Add(-age)))
 			}
+			clitest.Must(0, os.Chtimes(clitest.Must(filepath.Glob(u.File("*/watch-*")))[0], time.Time{}, time.Now().Add(-stoppedKept)))
 			for i, isWanted := range []bool{true, false} {
 				mailbox := u.File(fmt.Sprint("mailbox", i))
 				watchUntil(u, "watching", "shop", "--like", "paypal", "--exec", "cat >> "+mailbox)
@@ -61,6 +61,21 @@ func TestAnEditRepeatsNothingThatWasDeliveredOrHasWaitedTooLong(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestATheftWhileTwoWatchesAreStoppedReachesBothHoweverOftenOneIsEdited(t *testing.T) {
+	u := clitest.NewUser(t)
+	u.Want(exit.OK, "claim", "shop")
+	for _, command := range []string{"true mail", "true page", "true mail"} {
+		watchUntil(u, "watching", "shop", "--exec", command)
+	}
+	u.SetElsewhere("@ A 203.0.113.66\n")
+	for _, command := range []string{"true trial", "true final", "cat >> " + u.File("pager")} {
+		watchUntil(u, "watching", "shop", "--exec", command)
+	}
+	if got, _ := os.ReadFile(u.File("pager")); !strings.Contains(string(got), "203.0.113.66") {
+		t.Errorf("the pager gets:\n%s", got)
 	}
 }
 

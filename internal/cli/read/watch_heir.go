@@ -19,9 +19,9 @@ import (
 
 var placeName = regexp.MustCompile(`^watch-[0-9a-f]{16}$`)
 
-// waitingKept is how long a place that has stopped with undelivered events goes on counting, whatever heirs it has.
+// stoppedKept is how long a place goes on counting after its watch has stopped, whatever heirs it has.
 // Nothing shows which watch an edited command line belongs to, and a repeated report does less harm than a lost one.
-const waitingKept = 30 * 24 * time.Hour
+const stoppedKept = 30 * 24 * time.Hour
 
 // inherit fills in a new place from the others in its directory.
 func (p *watchPlace) inherit() error {
@@ -40,7 +40,7 @@ func (p *watchPlace) inherit() error {
 		sum := other.sum()
 		counts := func(subject string, isHeld func(*watchPlace) bool) bool {
 			if slices.ContainsFunc(others, func(heir *watchPlace) bool { return heir.Replaces[subject] == sum && isHeld(heir) }) {
-				return other.Waiting && time.Since(other.touched) < waitingKept
+				return time.Since(other.touched) < stoppedKept
 			}
 			p.Replaces[subject] = cmp.Or(p.Replaces[subject], sum)
 			return true

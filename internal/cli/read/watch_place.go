@@ -24,8 +24,6 @@ type watchPlace struct {
 	Names  map[string]reportedName `json:"names,omitempty"`
 	Words  []string                `json:"words,omitempty"`
 	Past   bool                    `json:"past,omitempty"` // the words have been sought from the registry's first claim
-	// Waiting is set while events have yet to be delivered.
-	Waiting bool `json:"waiting,omitempty"`
 	// Replaces has, for each name and word, the place whose watch this one is taken to be an edit of: see inherit.
 	Replaces map[string]record.Digest `json:"replaces,omitempty"`
 
@@ -77,14 +75,6 @@ func (p *watchPlace) noteOrigins(w *watcher) error {
 		p.exists = false
 	}
 	return p.write(names, p.Cursor)
-}
-
-// noteWaiting saves whether any event has yet to be delivered.
-func (p *watchPlace) noteWaiting(isWaiting bool) error {
-	if p.Waiting != isWaiting {
-		p.Waiting, p.exists = isWaiting, false
-	}
-	return p.write(p.Names, p.Cursor)
 }
 
 // save stores what has been reported and delivered. While any name cannot be read, it keeps the old versions of all the names. A

@@ -65,9 +65,6 @@ func (r *rounds) round(ctx context.Context, isFiled bool) (isWhole, isBehind boo
 		r.reportEvent(watchEvent{Name: "the watch", Event: "heartbeat"})
 		r.deliver(ctx, &r.post.own, share)
 	}
-	if err := r.place.noteWaiting(!r.isDelivered()); err != nil {
-		return false, false, err
-	}
 	// Stop if nothing can be printed, since such a watch would pass for one that has nothing to report.
 	if r.Unprinted != nil || ctx.Err() != nil {
 		return false, false, r.Unprinted

@@ -108,16 +108,16 @@ func appointers(ctx context.Context, c Chronicler, manager string, to *record.Re
 // An Appointment is a name that includes the manager which is dedicated to it.
 type Appointment struct {
 	*record.Record // the name's newest
-	// IsInherited says that only an earlier owner of the manager has agreed to it. The present one may have bought the
-	// manager, so the name may then give grounds for a question, but not for a refusal, and may supply no key.
-	IsInherited bool
+	// IsUnconfirmed says that the manager's present owner has not signed for it. The name may be a stranger's, so it then
+	// gives grounds for a question, but not for a refusal, and may supply no key.
+	IsUnconfirmed bool
 }
 
-// Appointed returns the name to which a record is dedicated, or nil unless that name includes it and an owner of the
-// record has signed for that. Nothing less is consent. A stranger can claim the name once it is free, whatever the
+// Appointed returns the name to which a record is dedicated, or nil unless that name includes it. A dedication that
+// shows only in the spelling also needs the signature of some owner of the record. Nothing less is consent. A stranger can claim the name once it is free, whatever the
 // manager still says, and can list any public key among its owner's.
 func (r *Reader) Appointed(ctx context.Context, c Chronicler, manager *record.Record) (*Appointment, error) {
-	name, _ := dedicatedTo(manager)
+	name, isSaid := dedicatedTo(manager)
 	if name == "" {
 		return nil, nil
 	}
@@ -138,6 +138,8 @@ func (r *Reader) Appointed(ctx context.Context, c Chronicler, manager *record.Re
 	}
 	if hasSigned(manager) {
 		return &Appointment{Record: found.Record}, nil
+	} else if err == nil && isSaid {
+		return &Appointment{found.Record, true}, nil
 	} else if err != nil || manager.Version == include.Since || manager.Version > maxVersionsRead {
 		return nil, err
 	}
@@ -153,7 +155,7 @@ func (r *Reader) Appointed(ctx context.Context, c Chronicler, manager *record.Re
 // Managed is Appointed for an appointment to which the record's present owner has agreed.
 func (r *Reader) Managed(ctx context.Context, c Chronicler, manager *record.Record) (*record.Record, error) {
 	appointment, err := r.Appointed(ctx, c, manager)
-	if appointment == nil || appointment.IsInherited {
+	if appointment == nil || appointment.IsUnconfirmed {
 		return nil, err
 	}
 	return appointment.Record, nil

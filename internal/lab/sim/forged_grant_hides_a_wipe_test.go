@@ -27,7 +27,7 @@ func TestAForgedGrantDoesNotMakeAWipedDiskPassForIntact(t *testing.T) {
 		w.adversary.silence()
 		mend()
 		w.network.heal()
-		w.repeat(10*time.Second, 10*ms, func() {
+		w.repeat(20*time.Second, 10*ms, func() {
 			if victim.status().State == wire.Live && victim.stint() == forgotten {
 				w.violate("%v takes part again in a life in which it has forgotten what it said", victim)
 			}
