@@ -106,6 +106,7 @@ These are in the order of their names.
 | [read-certificate-is-not-handed-in](read-certificate-is-not-handed-in.md) | A busy gateway did not hand in the version that its write followed |
 | [ready-while-far-behind](ready-while-far-behind.md) | An operator was ready all through its download |
 | [reclaim-saved-called-lost](reclaim-saved-called-lost.md) | Go's `Reclaim` saved its record, and called it lost |
+| [recovered-manager-is-not-judged](recovered-manager-is-not-judged.md) | After a recovery, the new manager's edits were not judged |
 | [recovery-hides-a-thiefs-records](recovery-hides-a-thiefs-records.md) | Recovery did not show a thief's records |
 | [recovery-keeps-a-thiefs-manager](recovery-keeps-a-thiefs-manager.md) | Recovery kept a manager that a thief had moved |
 | [relay-kit-under-a-strict-umask](relay-kit-under-a-strict-umask.md) | A relay could not read its kit if root's umask was strict |

@@ -14,4 +14,6 @@
 
 **What is left.** By reading, the rule misses a forged epoch whose numbers no true checkpoint disproves. [The manual](../../docs/security.md) counts an operator that has been led into any forged history as faulty until its key is replaced.
 
+**Going back** to 344c211f erases the mark.
+
 **The test.** `TestAForgedGrantDoesNotMakeAWipedDiskPassForIntact` in the simulator, with a mutation.

@@ -6,6 +6,6 @@
 
 **The cause.** A memo or a comment was believed without a signature, though it names only a spelling.
 
-**The fix.** The manager's key must always have signed a version of the name that includes it. If only an earlier owner's has, that name gives grounds for a question, but for no refusal and no key.
+**The fix.** Unless the manager's key has signed a version of the name that includes it, that name gives grounds for [a question](recovered-manager-is-not-judged.md), but for no refusal of an edit and no key.
 
 **The test.** `TestAStrangerGainsNothingByClaimingTheNameThatAManagerOnceHad`.

@@ -136,7 +136,8 @@ export async function roleOf(registry, record) {
   const all = read.flatMap((other) => (other.record && other.includes ? [other.record] : []));
   const likely = all.find((other) => seemsDedicated(record, other));
   const managed = likely && (await hasAppointed(registry, record, likely)) ? likely : null;
-  const includers = all.filter((other) => other === managed || includersSeen(record.name).includes(other.name));
+  const unconfirmed = seeming?.isSaid && likely; // It may be a stranger's, so it gives grounds for a question, but for no refusal.
+  const includers = all.filter((other) => other === managed || other === unconfirmed || includersSeen(record.name).includes(other.name));
   if (managed) return { domain: managed.name, managed, includers, doubts: await doubtsOf(registry, managed) };
   const isDismissed = seeming && read[0].record && !read[0].includes && seemsDedicated(record, read[0].record);
   const doubts = isDismissed ? [`This name is not the manager of ${unicode(seeming.name)} now, so its records are not served there.`] : [];

@@ -224,5 +224,16 @@ func TestAnOldCommentDoesNotMakeANameAStrangersManager(t *testing.T) {
 	saved(t)(o.other.Claim(t.Context(), "shop", record.Sole(stranger.Public()), data, stranger))
 	o.choose("studio", "Yours")
 	o.addRecord("blog", "A", "192.0.2.5")
-	o.says(o.review("#review-edit"), "^Change studio.ark.*Sign and save")
+	o.says(o.review("#review-edit"), "^Change studio.ark.*Sign anyway") // The stranger can cause a question, but no refusal.
+}
+
+// That is how a recovery leaves a name, since only its spare keys sign the appointment.
+func TestAManagerWhoseKeyHasNotSignedIsAskedAboutARecordThatItsNameHides(t *testing.T) {
+	o, spare := newSiteOwner(t, openBrowser(t)), record.GenerateKey()
+	o.claimElsewhere("studio", "; records of shop.ark\n"+siteText)
+	data := []byte("$INCLUDE studio.ark 1\nblog A 192.0.2.9\n")
+	saved(t)(o.other.Claim(t.Context(), "shop", record.Sole(spare.Public()), data, spare))
+	o.choose("studio", "Yours")
+	o.addRecord("blog", "A", "192.0.2.5")
+	o.says(o.review("#review-edit"), "^Change studio.ark.*blog.shop.ark")
 }
