@@ -111,6 +111,7 @@ These are in the order of their names.
 | [recovery-keeps-a-thiefs-manager](recovery-keeps-a-thiefs-manager.md) | Recovery kept a manager that a thief had moved |
 | [relay-kit-under-a-strict-umask](relay-kit-under-a-strict-umask.md) | A relay could not read its kit if root's umask was strict |
 | [relays-refuse-a-saved-write](relays-refuse-a-saved-write.md) | Stolen relays had a saved transfer called refused |
+| [remove-misses-the-other-half](remove-misses-the-other-half.md) | `ark remove` had nothing to do while a protected name served the record |
 | [repeated-claim-undoes-a-release](repeated-claim-undoes-a-release.md) | A claim that was run again took back a released name |
 | [repeated-nonce-loses-a-write-in-a-rescue](repeated-nonce-loses-a-write-in-a-rescue.md) | A liar that signed twice with one nonce made a rescue drop a certified write |
 | [repeated-nonce-pins-every-log](repeated-nonce-pins-every-log.md) | A liar that signed with one nonce kept every write-ahead log from being trimmed |

@@ -16,6 +16,7 @@ import (
 	"github.com/ark-registry/ark/internal/cli/exit"
 	"github.com/ark-registry/ark/internal/cli/shell"
 	"github.com/ark-registry/ark/internal/gateway/zone"
+	"github.com/ark-registry/ark/internal/gateway/zone/compose"
 	"github.com/ark-registry/ark/internal/zonetext"
 	"github.com/ark-registry/ark/record"
 )
@@ -215,10 +216,38 @@ func (a *App) refuseUnserved(ctx context.Context, from *record.Record, lines []s
 	})
 }
 
+// refuseServedElsewhere refuses to remove a record that a version lacks, if the other half of a protected name has it.
+// Nothing would change, and the command would seem to have taken it out of service.
+func (a *App) refuseServedElsewhere(ctx context.Context, from *record.Record, pattern string) error {
+	if _, err := compose.Remove(from.Name, from.Data, pattern); err == nil { // An earlier pattern has removed it.
+		return nil
+	}
+	return a.Briefly(ctx, func(ctx context.Context, c *client.Client) error {
+		reader := a.quietReader(c)
+		other, err := reader.Managed(ctx, c, from)
+		site := other
+		if other == nil && err == nil {
+			var inclusion *zone.Inclusion
+			inclusion, err = reader.Included(ctx, from)
+			if manager := inclusion.Manager(); manager != nil && zone.SeemsDedicated(manager, from) {
+				other, site = manager, from
+			}
+		}
+		if err != nil {
+			return errUnread(err)
+		} else if other == nil {
+			return nil
+		} else if _, err := compose.Remove(site.Name, other.Data, pattern); err == nil {
+			return fmt.Errorf("%q is in %s, so remove it there", pattern, other.Name)
+		}
+		return nil
+	})
+}
+
 // checkClaimed refuses a claim's data if it has a pin that no visitor could use. With a manager that cannot be told from
-// the data alone.
+// the data alone, nor if the name is to be one.
 func checkClaimed(name string, data []byte) error {
-	if _, includes := zone.IncludeOf(name, data); includes || !bytes.Contains(bytes.ToLower(data), []byte("_tcp")) {
+	if _, includes := zone.IncludeOf(name, data); includes || zone.MayManage(name, data) || !bytes.Contains(bytes.ToLower(data), []byte("_tcp")) {
 		return nil
 	}
 	if futile := zone.Compare(zone.Serve(name, nil, nil), zone.Serve(name, data, nil), false).Futile; len(futile) > 0 {

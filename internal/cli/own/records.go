@@ -65,7 +65,7 @@ func (a *App) addRecords(ctx context.Context, from *record.Record, lines []strin
 
 // removeRecords removes the records that match some patterns. A record that is absent is no error, so that a script can
 // run twice.
-func (a *App) removeRecords(_ context.Context, from *record.Record, patterns []string) ([]byte, error) {
+func (a *App) removeRecords(ctx context.Context, from *record.Record, patterns []string) ([]byte, error) {
 	name, data := from.Name, from.Data
 	for _, pattern := range patterns {
 		// A variable that is not set leaves only a space inside the quotes, and the rest would match more than was meant.
@@ -78,6 +78,9 @@ func (a *App) removeRecords(_ context.Context, from *record.Record, patterns []s
 		switch rest, err := compose.Remove(name, data, pattern); {
 		case errors.Is(err, compose.ErrNoMatch):
 			a.Notef("%v", err)
+			if err := a.refuseServedElsewhere(ctx, from, pattern); err != nil {
+				return nil, err
+			}
 		case err != nil:
 			return nil, err
 		default:

@@ -325,6 +325,26 @@ func TestAManagerWhoseKeyHasNotSignedForItsNameDoesThatNameNoHarmUnasked(t *test
 	other.Want(exit.OK, "pin", "edits", now.CertPath, next.CertPath, "--host", "www", "--yes", key)
 }
 
+func TestARecordIsNotCalledRemovedWhileTheOtherHalfOfAProtectedNameHasIt(t *testing.T) {
+	u, v := newShop(t, "old A 192.0.2.5")
+	u.Want(exit.OK, protectShop(u)...)
+	two := []string{"--key", u.File("office.key"), "--key", u.File("safe.key")}
+	u.Want(exit.OK, append([]string{"add", "shop", "login A 192.0.2.6"}, two...)...)
+	wantSaid(t, u.Want(exit.Usage, append([]string{"remove", "shop", "old"}, two...)...), "is in shop-records.ark")
+	wantSaid(t, u.Want(exit.Usage, "remove", "shop-records", "login"), "is in shop.ark")
+	for range 2 {
+		u.Want(exit.OK, "remove", "shop-records", "old")
+	}
+	v.wantRecords("login A 192.0.2.6")
+}
+
+func TestAManagerMayBeClaimedWithOnlyPins(t *testing.T) {
+	pin := "_443._tcp TLSA " + dnstest.NewIdentity(t, "a.ark", nil).Pin
+	u := clitest.NewUser(t)
+	u.Want(exit.Usage, "claim", "edits", pin)
+	u.Want(exit.OK, "claim", "edits", "; records of shop.ark", pin)
+}
+
 func TestAManagerIsKnownForOneAfterItsCommentAndItsKeyHaveGone(t *testing.T) {
 	u, _ := newShop(t, "login A 192.0.2.5")
 	u.Want(exit.OK, "claim", "edits", "; records of shop.ark")

@@ -64,6 +64,12 @@ func dedicatedTo(r *record.Record) (name string, isSaid bool) {
 	return name, isSaid
 }
 
+// MayManage reports whether a name's data says that it has another name's records.
+func MayManage(name string, data []byte) bool {
+	_, isSaid := dedicatedTo(&record.Record{Content: record.Content{Name: name, Data: data}})
+	return isSaid
+}
+
 // SeemsDedicated reports whether a manager looks as if it were there for one name. Anybody can arrange that for a name of
 // their own, so only that name's owner may go by it.
 func SeemsDedicated(manager, to *record.Record) bool {
