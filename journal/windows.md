@@ -22,6 +22,29 @@ Liars who endorsed winners only to the holders of their junk, and no checkpoints
 
 On separate machines, an earlier form of the drafts cut the p99 from 29 s to 2.1 and 2.8, with an easier load. In one pair of those runs `claims` was slower, at 1.3 to 1.5 s against 1.1 to 1.3.
 
+## What the rules gain as they were kept
+
+The rig's scenario `shunned` ran on an AMD EPYC machine of 32 cores, with both builds in turn, three times each. Two or three rigs ran side by side. That machine is quicker than the one above, so at 3.2 cores the limited operator was not short, and neither build collapsed. It took 2.25 cores or fewer to show the fault.
+
+| The slow operator's cores | Seconds | 344c211f: claims a second | p99, s | With windows: claims a second | p99, s |
+|---|--:|---|---|---|---|
+| 3.2 | 40 | 20,262; 20,182; 20,254 | 1.57; 1.59; 1.36 | 20,222; 20,233; 20,241 | 1.36; 1.34; 1.35 |
+| 2.55 | 30 | 19,653; 19,649; 19,903 | 3.20; 1.99; 1.95 | 20,057; 20,060; 20,072 | 1.60; 1.40; 1.39 |
+| 2.25 | 19 | 18,608; 18,914; 20,004 | 5.96; 2.92; 2.49 | 20,425; 20,711; 20,562 | 1.76; 1.97; 1.48 |
+| 2.0 | 19 | **14,651; 17,758; 17,239** | over 5 in all | 20,110; 20,451; 20,517 | 3.65; 3.13; 2.19 |
+
+The first two rows are of 3ea4f864, and the others of 0b58f218. The liars paced their junk in every run. Runs of 19 s are too short to show a stall that begins late.
+
+The gang's other answers gave these p99s with windows, in seconds:
+
+| Aim | 3.2 cores | 2.55 cores | 344c211f beside like liars, at 3.2 and at 2.55 |
+|---|---|---|---|
+| `pander` | 2.26; 2.07; 2.12 | 2.41; 2.15; 2.10 | 1.83; 2.15; 2.21, and 2.60; 2.27; 1.43 |
+| `skimp` | 1.37; 1.50; 1.74 | 1.42; 1.47; 2.10 | |
+| `frame`, with no operator short | 1.58; 1.43; 1.43 | | |
+
+**So the windows gain nothing against `pander`**, which is now the worst aim. About a quarter of the honest claims are then due twice, in both builds, and why was not traced. The attack's first 4 s have a p99 of 2.1 to 2.3 s in both while the operator has 2.55 cores or more, with one run at 2.6, and 2.9 to 4.1 s at 2.0 cores. Beside `skimp` at 2.55 cores, a seat that was not lying was narrowed for part of two runs.
+
 ## Liars could have honest seats narrowed
 
 The drafts narrowed the four seats that a certificate lacked, if it had waited 300 ms for its ninth endorsement. Their comment said that liars cannot shift the blame. That was wrong. Five holders of a withheld bundle and three liars make eight, and the fourth liar can pose as the slow ninth. By leaving out other seats every second, the liars had all nine narrowed in the simulator: **7,500 claims a second were saved, and 62% had no answer, with no operator short of anything.**
