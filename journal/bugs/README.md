@@ -76,6 +76,7 @@ These are in the order of their names.
 | [like-misses-a-word-beside-r-or-n](like-misses-a-word-beside-r-or-n.md) | `--like solar` missed solarnews |
 | [list-key-misses-a-saved-transfer](list-key-misses-a-saved-transfer.md) | A complete list of a key's names lacked a saved transfer |
 | [long-report-blocks-all-alerts](long-report-blocks-all-alerts.md) | A stranger's long look-alike stopped every alert |
+| [lookup-hides-a-new-managers-theft](lookup-hides-a-new-managers-theft.md) | A lookup kept a watch from reporting a new manager's theft |
 | [lost-segment-hangs-a-start](lost-segment-hangs-a-start.md) | One lost file of pages made a start take hours |
 | [manager-pins-an-owners-host](manager-pins-an-owners-host.md) | A manager chose the key of an owner's host |
 | [memory-drift](memory-drift.md) | Memory grew by 140 bytes a name, where the guide planned on 20 |

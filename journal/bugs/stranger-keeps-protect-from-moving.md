@@ -8,6 +8,6 @@
 
 **The fix.** None by default, since a refused edit does less harm than a customer's site going dark. The steps name the includer, and `--move` moves the records all the same.
 
-**Also open:** `--move` works only in the first run. Given to a name that is protected already, it moves nothing, and says that the records in the name itself win.
+**Also open:** the page offers no second name to a former manager, if a stranger has claimed the name that it still speaks of, and includes it. And `--move` works only in the first run. Given to a name that is protected already, it moves nothing, and says that the records in the name itself win.
 
 **The test.** `TestAnOwnerCanMoveTheRecordsThatAStrangerIncludes`, and `TestAStrangerDoesNotKeepProtectionFromMovingTheRecords`, which is marked.

@@ -89,8 +89,10 @@ func (f *pinning) revise(ctx context.Context, from *record.Record, pins []string
 					return err
 				}
 				wanted = append(inUse, pins...)
-				if err := f.checkUnconfirmed(ctx, reader, c, from, typed, wanted); err != nil {
-					return err
+				if served.Name == from.Name {
+					if err := f.checkUnconfirmed(ctx, reader, from, host, inUse); err != nil {
+						return err
+					}
 				}
 			}
 			at := zone.Relative(zone.PinHost(host, f.port), served.Name+".")
@@ -160,25 +162,25 @@ func (f *pinning) pinsInUse(ctx context.Context, reader *zone.Reader, served *zo
 	return values, nil
 }
 
-// checkUnconfirmed fails if --next would drop a key that a host has under a name which is not known to be this manager's.
-// That key cannot be kept unasked, since the name may be a stranger's.
-func (f *pinning) checkUnconfirmed(ctx context.Context, reader *zone.Reader, c *client.Client, from *record.Record, typed string, wanted []string) error {
-	appointment, err := reader.Appointed(ctx, c, from)
+// checkUnconfirmed fails if a host has other keys under a name that may be this manager's than those which --next would keep.
+// To go by that name could publish a stranger's key, and to ignore it could drop a key that is in use, or revive a retired one.
+// Anybody can claim the name to which a spelling points, so that counts only if --next would keep nothing.
+func (f *pinning) checkUnconfirmed(ctx context.Context, reader *zone.Reader, from *record.Record, host string, kept []string) error {
+	includer, isSaid, err := reader.SeemingIncluder(ctx, from)
 	if err != nil {
 		return errUnread(err)
-	} else if appointment == nil || !appointment.IsUnconfirmed {
+	} else if includer == nil || !isSaid && len(kept) > 0 {
 		return nil
 	}
-	served, err := reader.ServeWith(ctx, appointment.Record, &zone.Inclusion{Record: from, InForce: true})
+	served, err := reader.ServeWith(ctx, includer, &zone.Inclusion{Record: from, InForce: true})
 	if err != nil {
 		return errUnread(err)
 	}
-	own, _ := hostUnder(from.Name, typed) // The caller has checked it.
-	host := strings.TrimSuffix(own, from.Name+".") + served.Name + "."
+	host = strings.TrimSuffix(host, from.Name+".") + served.Name + "."
 	inUse, err := f.pinsInUse(ctx, reader, served, host)
-	if err == nil && slices.ContainsFunc(inUse, func(pin string) bool { return !slices.Contains(wanted, pin) }) {
-		return fmt.Errorf("%s includes %s, and %s has a key that --next cannot keep, since no key of %[2]s has signed for that name. "+
-			"Give both certificates, without --next", served.Name, from.Name, host)
+	if err == nil && !slices.Equal(slices.Sorted(slices.Values(inUse)), slices.Sorted(slices.Values(kept))) {
+		return fmt.Errorf("%s includes %s, and --next cannot keep the keys of %s, since no key of %[2]s has signed for that name. "+
+			"Give the certificate that is in use too, without --next", served.Name, from.Name, host)
 	}
 	return err
 }

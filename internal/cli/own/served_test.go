@@ -304,10 +304,11 @@ func TestAStrangerGainsNothingByClaimingTheNameThatAManagerOnceHad(t *testing.T)
 	c, stranger := u.Cluster.Client(), record.GenerateKey()
 	shop := clitest.Must(c.Claim(t.Context(), "shop", record.Sole(stranger.Public()), []byte("$INCLUDE studio.ark 1\n_443._tcp TLSA "+theirs.Pin), stranger))
 	wantSaid(t, u.Want(exit.Usage, "pin", "studio", next.CertPath, "--next", "--host", "www"), "without --next")
-	if said := u.Want(exit.OK, "pin", "studio", own.CertPath, next.CertPath, "--host", "www", "--yes"); strings.Contains(said, theirs.Pin) {
+	if said := u.Want(exit.OK, "pin", "studio", own.CertPath, next.CertPath, "--host", "www"); strings.Contains(said, theirs.Pin) {
 		t.Errorf("the stranger's key is published:\n%s", said)
 	}
 	clitest.Must(c.Set(t.Context(), shop.Certified.Record, []byte("$INCLUDE studio.ark 1\n@ NS ns.example."), stranger))
+	wantSaid(t, u.Want(exit.Usage, "add", "studio", "mail A 192.0.2.2"), "add --yes")
 	u.Want(exit.OK, "add", "studio", "mail A 192.0.2.2", "--yes")
 }
 
@@ -322,7 +323,24 @@ func TestAManagerWhoseKeyHasNotSignedForItsNameDoesThatNameNoHarmUnasked(t *test
 	u.Want(exit.OK, "appoint", "shop", "edits", "--yes")
 	wantSaid(t, other.Want(exit.Usage, "pin", "edits", next.CertPath, "--next", "--host", "www", key), "www.shop.ark", "without --next")
 	wantSaid(t, other.Want(exit.Usage, "add", "edits", "login A 192.0.2.6", key), "itself win", "--yes")
-	other.Want(exit.OK, "pin", "edits", now.CertPath, next.CertPath, "--host", "www", "--yes", key)
+	other.Want(exit.OK, "pin", "edits", now.CertPath, next.CertPath, "--host", "www", key)
+}
+
+func TestNextNeitherDropsNorRevivesAKeyInAManagerWithAKeyOfItsOwn(t *testing.T) {
+	old, now, next := dnstest.NewIdentity(t, "a.ark", nil), dnstest.NewIdentity(t, "a.ark", nil), dnstest.NewIdentity(t, "a.ark", nil)
+	for manager, lines := range map[string][]string{
+		"shop-records": {"www CNAME @"},
+		"edits":        {"; records of shop.ark", "www CNAME @", "@ A 192.0.2.1", "_443._tcp TLSA " + old.Pin, "_443._tcp TLSA " + now.Pin},
+	} {
+		t.Run(manager, func(t *testing.T) {
+			u, _ := newShop(t, "@ A 192.0.2.1", "_443._tcp TLSA "+now.Pin)
+			u.Want(exit.OK, "keygen", u.File("other.key"))
+			key := "--key=" + u.File("other.key")
+			u.Want(exit.OK, append([]string{"claim", manager, key}, lines...)...)
+			u.Want(exit.OK, "appoint", "shop", manager, "--yes")
+			wantSaid(t, u.Want(exit.Usage, "pin", manager, next.CertPath, "--next", "--host", "www", key), "without --next")
+		})
+	}
 }
 
 func TestARecordIsNotCalledRemovedWhileTheOtherHalfOfAProtectedNameHasIt(t *testing.T) {

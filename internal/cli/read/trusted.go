@@ -18,6 +18,8 @@ type trust struct {
 	by []string
 	// since is the version at which a manager was first appointed by one of them, or 0 if it only has name servers.
 	since uint64
+	// isOld says that one of them had that manager already when this run began to report.
+	isOld bool
 }
 
 // trusted returns the names that the user's names rely on, or have relied on since the last look.
@@ -57,6 +59,8 @@ func (w *watcher) addTrusted(all map[string]*trust, asked string) {
 			if add(include.Name, domains[0] == asked); all[include.Name] != nil {
 				t := all[include.Name]
 				t.since = min(cmp.Or(t.since, include.Since), include.Since)
+				origin := w.byName[domains[0]].origin
+				t.isOld = t.isOld || origin == nil || r.Version <= origin.Version
 				served = append(served, w.heldOf(include.Name)...)
 			}
 		}
@@ -101,7 +105,9 @@ func (w *watcher) followTrusted() (added []*watched) {
 	for name, t := range trusted {
 		if w.byName[name] == nil {
 			begun, err := w.begin(name)
-			if err != nil { // Starting from the manager's appointment instead misses nothing.
+			// Starting from the manager's appointment misses nothing. If this run has reported that appointment, it has reported
+			// none of the manager's later versions, whichever of them a lookup or another watch has seen.
+			if err != nil || t.since > 0 && !t.isOld {
 				begun = &watched{name: name}
 			}
 			begun.appointed = t.since

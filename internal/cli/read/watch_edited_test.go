@@ -70,11 +70,32 @@ func TestATheftWhileTwoWatchesAreStoppedReachesBothHoweverOftenOneIsEdited(t *te
 	for _, command := range []string{"true mail", "true page", "true mail"} {
 		watchUntil(u, "watching", "shop", "--exec", command)
 	}
+	for _, place := range clitest.Must(filepath.Glob(u.File("*/watch-*"))) {
+		info := clitest.Must(os.Stat(place))
+		clitest.Must(0, os.Chtimes(place, time.Time{}, info.ModTime().Add(time.Hour-stoppedKept)))
+	}
 	u.SetElsewhere("@ A 203.0.113.66\n")
 	for _, command := range []string{"true trial", "true final", "cat >> " + u.File("pager")} {
 		watchUntil(u, "watching", "shop", "--exec", command)
 	}
 	if got, _ := os.ReadFile(u.File("pager")); !strings.Contains(string(got), "203.0.113.66") {
+		t.Errorf("the pager gets:\n%s", got)
+	}
+}
+
+func TestALookupHidesNoChangeOfAManagerThatWasAppointedWhileTheWatchWasStopped(t *testing.T) {
+	u := clitest.NewUser(t)
+	thief, args := u.Elsewhere(), []string{"shop", "--exec", "cat >> " + u.File("pager")}
+	thief.Want(exit.OK, "claim", "shop")
+	thief.Want(exit.OK, "claim", "edits")
+	watchUntil(u, "watching", args...)
+	thief.Want(exit.OK, "appoint", "shop", "edits")
+	thief.Want(exit.OK, "add", "edits", "www A 203.0.113.66")
+	u.Want(exit.OK, "lookup", "edits")
+	for range 2 {
+		watchUntil(u, "watching", args...)
+	}
+	if got, _ := os.ReadFile(u.File("pager")); strings.Count(string(got), "edits.ark version 2") != 1 {
 		t.Errorf("the pager gets:\n%s", got)
 	}
 }

@@ -235,5 +235,5 @@ func TestAManagerWhoseKeyHasNotSignedIsAskedAboutARecordThatItsNameHides(t *test
 	saved(t)(o.other.Claim(t.Context(), "shop", record.Sole(spare.Public()), data, spare))
 	o.choose("studio", "Yours")
 	o.addRecord("blog", "A", "192.0.2.5")
-	o.says(o.review("#review-edit"), "^Change studio.ark.*blog.shop.ark")
+	o.says(o.review("#review-edit"), "^Change studio.ark.*blog.shop.ark.*Sign anyway")
 }

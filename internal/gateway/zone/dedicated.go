@@ -111,6 +111,26 @@ func appointers(ctx context.Context, c Chronicler, manager string, to *record.Re
 	return keys, nil
 }
 
+// SeemingIncluder returns the name to which a record seems to be dedicated, or nil unless that name includes it. It may be
+// a stranger's. isSaid is false if only the record's spelling points to it.
+func (r *Reader) SeemingIncluder(ctx context.Context, manager *record.Record) (_ *record.Record, isSaid bool, _ error) {
+	name, isSaid := dedicatedTo(manager)
+	if name == "" {
+		return nil, false, nil
+	}
+	found, err := r.archive.Lookup(ctx, name)
+	if err != nil {
+		return nil, false, fmt.Errorf("%s, which may include %s, cannot be read: %w", name, manager.Name, err)
+	}
+	include, _ := IncludeIn(found.Record)
+	if include.Name != manager.Name {
+		return nil, false, nil
+	} else if inForce, err := r.InForce(ctx, include, manager); !inForce {
+		return nil, false, err
+	}
+	return found.Record, isSaid, nil
+}
+
 // An Appointment is a name that includes the manager which is dedicated to it.
 type Appointment struct {
 	*record.Record // the name's newest
@@ -123,29 +143,20 @@ type Appointment struct {
 // shows only in the spelling also needs the signature of some owner of the record. Nothing less is consent. A stranger can claim the name once it is free, whatever the
 // manager still says, and can list any public key among its owner's.
 func (r *Reader) Appointed(ctx context.Context, c Chronicler, manager *record.Record) (*Appointment, error) {
-	name, isSaid := dedicatedTo(manager)
-	if name == "" {
-		return nil, nil
-	}
-	found, err := r.archive.Lookup(ctx, name)
-	if err != nil {
-		return nil, fmt.Errorf("%s, which may include %s, cannot be read: %w", name, manager.Name, err)
-	}
-	include, _ := IncludeIn(found.Record)
-	if include.Name != manager.Name {
-		return nil, nil
-	} else if inForce, err := r.InForce(ctx, include, manager); !inForce {
+	includer, isSaid, err := r.SeemingIncluder(ctx, manager)
+	if includer == nil {
 		return nil, err
 	}
-	signers, err := appointers(ctx, c, manager.Name, found.Record)
+	include, _ := IncludeIn(includer)
+	signers, err := appointers(ctx, c, manager.Name, includer)
 	hasSigned := func(version *record.Record) bool {
 		isSigner := func(key record.PublicKey) bool { return slices.Contains(signers, key) }
 		return version.Version >= include.Since && slices.ContainsFunc(version.Owner.Keys, isSigner)
 	}
 	if hasSigned(manager) {
-		return &Appointment{Record: found.Record}, nil
+		return &Appointment{Record: includer}, nil
 	} else if err == nil && isSaid {
-		return &Appointment{found.Record, true}, nil
+		return &Appointment{includer, true}, nil
 	} else if err != nil || manager.Version == include.Since || manager.Version > maxVersionsRead {
 		return nil, err
 	}
@@ -155,7 +166,7 @@ func (r *Reader) Appointed(ctx context.Context, c Chronicler, manager *record.Re
 	} else if !slices.ContainsFunc(history, hasSigned) {
 		return nil, nil
 	}
-	return &Appointment{found.Record, true}, nil
+	return &Appointment{includer, true}, nil
 }
 
 // Managed is Appointed for an appointment to which the record's present owner has agreed.
