@@ -203,6 +203,7 @@ The second ended at b4d1bb4, and [its pages](#the-second-core) are listed last. 
 | [the-busiest-seat](the-busiest-seat.md) | why the honest seats nearest to the liars make the tail, what a floor under the brake gains, and the worst mix of lies |
 | [against-the-previous-release](against-the-previous-release.md) | protocol 4 and the previous release, timed in turn on three workloads, and CometBFT beside them |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | the fixes since 691265f4, timed in turn with that release |
+| [cost-of-the-fixes-after-344c211f](cost-of-the-fixes-after-344c211f.md) | `claims` and `target` before and after the fixes that followed that release |
 | [revisions](revisions.md) | how a change of the executor begins for all operators at once |
 | [junk](junk.md) | how the ledger's growth is bounded, without letting a mob lock owners out |
 | [waiting-for-room](waiting-for-room.md) | why the claims of clients that stay starved beside full seats, and the line in which they wait |
