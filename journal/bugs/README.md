@@ -62,6 +62,7 @@ These are in the order of their names.
 | [install-misses-a-sandboxed-browser](install-misses-a-sandboxed-browser.md) | `ark browse --install` did not see a browser that ran in a sandbox |
 | [install-overrides-a-system-wide-proxy](install-overrides-a-system-wide-proxy.md) | `ark browse --install` took other sites off a proxy that the machine had set |
 | [install-says-set-up-under-a-policy](install-says-set-up-under-a-policy.md) | `ark browse --install` said "Set up" of a browser that a policy overruled |
+| [job-gives-up-behind-its-lookups](job-gives-up-behind-its-lookups.md) | On a slow link, a job gave up behind its own lookups |
 | [job-repeated-with-another-key](job-repeated-with-another-key.md) | A job that was retried with the owner's other key handed the name over again |
 | [job-stops-at-257-versions](job-stops-at-257-versions.md) | Every new `--job` word was refused once a name had 258 versions |
 | [js-request-written-twice](js-request-written-twice.md) | A JavaScript program that read the name before each attempt wrote twice with one `request` |

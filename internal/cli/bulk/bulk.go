@@ -5,6 +5,7 @@ package bulk
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -24,6 +25,8 @@ type App struct {
 	*home.Home
 	job  own.Job
 	verb owner.Verb // of a command that writes
+	// drainedAt is when a slow link may be rid of the last lookups' spare answers, which other replies must wait behind.
+	drainedAt time.Time
 }
 
 // A row is one row of the file, and what has become of it.

@@ -33,7 +33,7 @@ func stopsAll(err error) bool { return exit.Of(err) == exit.Closed || exit.Of(er
 
 // each runs do for many rows at once, and leaves its error in the row. A row with no answer is tried again for as long
 // as others get theirs, so a file that is more than the servers take at once is only slower. Once no row has had an
-// answer for --timeout, the rest are not tried.
+// answer for --timeout, on a link that has drained, the rest are not tried.
 func (a *App) each(ctx context.Context, v *cert.Verifier, doing string, rows []*row, do func(*row) error) {
 	var next, done, lastAnswer atomic.Int64
 	var givenUp atomic.Bool
@@ -60,7 +60,7 @@ func (a *App) each(ctx context.Context, v *cert.Verifier, doing string, rows []*
 						done.Add(1)
 						break
 					}
-					if time.Since(began)-time.Duration(lastAnswer.Load()) >= a.Timeout {
+					if time.Since(began)-time.Duration(lastAnswer.Load()) >= a.Timeout && time.Since(a.drainedAt) >= a.Timeout {
 						givenUp.Store(true)
 					} else if ctx.Err() == nil {
 						time.Sleep(retryPause + rand.N(retryPause))

@@ -32,6 +32,8 @@ type registry interface {
 // shown to no server. It starts again if it hears of a change of roster, or of a fork, since retired keys could have
 // answered the earlier steps.
 func (a *App) lookUp(ctx context.Context, c registry, rows []*row, private bool) {
+	began := time.Now()
+	defer func() { a.drainedAt = time.Now().Add(min(time.Since(began), a.Timeout)) }()
 	for v := c.Verifier(); ; {
 		under, wasSound := v.Roster(), v.Forked() == nil
 		if a.lookUpOnce(ctx, c, rows, private); v.Roster() == under && (v.Forked() == nil) == wasSound {
