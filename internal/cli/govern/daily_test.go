@@ -22,5 +22,5 @@ func TestThePartiesSeeAndChangeTheDailyBudget(t *testing.T) {
 		wantSaid(t, u.Want(exit.OK, "roster", "sign", draft, "--yes", "--key", file), "2000 MB")
 	}
 	u.Want(exit.OK, "roster", "submit", draft)
-	wantSaid(t, u.Want(exit.OK, "status"), "each seat may add 2000 MB to a shard's ledger in a day")
+	wantSaid(t, statusAfterAChange(u), "each seat may add 2000 MB to a shard's ledger in a day")
 }

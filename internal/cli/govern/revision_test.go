@@ -5,6 +5,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/ark-registry/ark/internal/cli/clitest"
 	"github.com/ark-registry/ark/internal/cli/exit"
@@ -75,7 +76,7 @@ func TestASwitchOfRevisionWaitsForTheLastOperator(t *testing.T) {
 	lags.Store(false)
 	wantSaid(t, u.Want(exit.OK, "status"), "every operator can run")
 	u.Want(exit.OK, "roster", "submit", draft)
-	if status := u.Want(exit.OK, "status"); strings.Contains(status, "can run") {
+	if status := statusAfterAChange(u); strings.Contains(status, "can run") {
 		t.Errorf("the switch is over, and the status is:\n%s", status)
 	}
 }
@@ -88,4 +89,14 @@ func TestASwitchOfRevisionMayLeaveBehindAsManyAsCanLie(t *testing.T) {
 	wantSaid(t, u.Want(exit.Usage, "roster", "submit", draft, "--without", laggard, "--without", "2"), "can do without 1")
 	u.Want(exit.OK, "roster", "submit", draft, "--without", laggard)
 	wantSaid(t, u.Want(exit.OK, "roster", "show"), "Roster 2")
+}
+
+// statusAfterAChange returns the first status in which every shard works. Operators hear nobody for a moment between two rosters.
+func statusAfterAChange(u *clitest.User) string {
+	for began := time.Now(); time.Since(began) < 5*time.Second; time.Sleep(20 * time.Millisecond) {
+		if code, status := u.Ark("status"); code == exit.OK {
+			return status
+		}
+	}
+	return u.Want(exit.OK, "status")
 }
