@@ -222,7 +222,7 @@ func TestAnOldCommentDoesNotMakeANameAStrangersManager(t *testing.T) {
 	o.claimElsewhere("studio", "; records of shop.ark\n"+siteText)
 	data := []byte("$INCLUDE studio.ark 1\n@ NS ns.example.net.\n")
 	saved(t)(o.other.Claim(t.Context(), "shop", record.Sole(stranger.Public()), data, stranger))
-	o.choose("studio", "Yours")
+	o.openManager("studio")
 	o.addRecord("blog", "A", "192.0.2.5")
 	o.says(o.review("#review-edit"), "^Change studio.ark.*Sign anyway") // The stranger can cause a question, but no refusal.
 }
@@ -233,7 +233,7 @@ func TestAManagerWhoseKeyHasNotSignedIsAskedAboutARecordThatItsNameHides(t *test
 	o.claimElsewhere("studio", "; records of shop.ark\n"+siteText)
 	data := []byte("$INCLUDE studio.ark 1\nblog A 192.0.2.9\n")
 	saved(t)(o.other.Claim(t.Context(), "shop", record.Sole(spare.Public()), data, spare))
-	o.choose("studio", "Yours")
+	o.openManager("studio")
 	o.addRecord("blog", "A", "192.0.2.5")
 	o.says(o.review("#review-edit"), "^Change studio.ark.*blog.shop.ark.*Sign anyway")
 }
